@@ -42,3 +42,27 @@ answers only 16% of the reads, so no policy can gain much here.
 
 It took 0.9 to 1.0 us per write-set of two rows in every run, and 0.10 of a core at 60,000 a second in a
 cluster, of about 3 cores per node. It was left alone.
+
+## Lending unused memory to the caches
+
+The caches had 3/4 x 3/5 x 7/8 = 39% of any machine. The rest was set aside for connections, queries and writes, although 3,400
+connections need under 1% of a large one.
+
+| Option | Verdict |
+|---|---|
+| A larger fixed share | Requests have a quarter of the budget without any measurement, so the sum would exceed it |
+| Follow the free memory every 200 ms | A recent table alone varies by a tenth of a small budget, and a row cache that shrinks by an eighth evicts whole heap regions, hot rows included |
+| **Borrow the least that was free for 30 to 60 s, less a reserve** | Chosen: `LoanLimit` |
+| A request evicts by itself | Visiting the buckets of a 50 GB cache would hold an SQL thread for seconds (estimated) |
+| **A request that finds no room waits for the loan** | Chosen: `CacheLoan`. Its unmeasured share shrinks by the loan, so nothing that fitted before is refused |
+
+`evening-sort` on one node in a control group of 600 MiB, with a budget of 450 MiB, 6 million parcels, 18 million events and 12,000 writes a
+second. One run each, side by side on a busy machine, for 15 s after 50 s of warm-up:
+
+| | Storage's memory | Peak of the process | Reads per write |
+|---|---|---|---|
+| Fixed share | 147 MB | 384 MiB | 1.07 |
+| With the loan, and up to 7/8 for blocks | 216 MB | 391 MiB | 1.03 |
+
+Whole parcels gain little, as Zipf 0.6 predicts. The default budget now leaves 2 GiB and a sixteenth to the system, if that is less than a quarter.
+By arithmetic, an otherwise idle node's caches then get 71% of 32 GiB and 76% of 64 GiB, but 60% of 16 GiB. That was not run.

@@ -326,6 +326,7 @@ DiskStorageOptions DataDirectory::make_storage_options(const NodeResources& reso
       .handle_stored_state = [this](const StorageState& state) { exclude_earlier_releases(state); },
       .measure_free_memory = [budget =
                                   resources.memory_budget] { return measure_free_memory(budget); },
+      .cache_loan = resources.cache_loan,
       .retained_entries =
           has_flag(DirectoryFlag::discarded) ? RetainedEntries{} : retained_entries};
 }

@@ -256,6 +256,7 @@ void Node::start_services() {
           [budget = resources_.memory_budget] {
             return measure_free_memory(budget) + static_cast<std::int64_t>(budget / 16);
           },
+      .cache_loan = resources_.cache_loan,
       .temporary_directory = temporary_directory,
       .virtual_tables = {make_nodes_view(*replica_, node_.name)},
       .job_attempt_store = {[this] {

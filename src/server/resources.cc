@@ -69,15 +69,23 @@ std::size_t read_processor_limit(const std::filesystem::path& root_directory) {
   return static_cast<std::size_t>(limit);
 }
 
-NodeResources compute_resources(const NodeSettings& settings, std::size_t host_node_count) {
+std::uint64_t compute_default_budget(std::uint64_t memory_size, std::size_t host_node_count) {
   constexpr std::uint64_t min_memory_budget = std::uint64_t{256} << 20U;
-  const std::size_t processor_count = read_processor_limit("/") / host_node_count;
-  const std::uint64_t memory_size = read_memory_limit("/") / host_node_count;
+  constexpr std::uint64_t system_memory_size = std::uint64_t{2} << 30U;
   // Data that exceeds the memory bypasses the page cache. Nodes that share a host usually share it
   // with their clients too.
-  const std::uint64_t default_budget = host_node_count == 1 ? memory_size / 4 * 3 : memory_size / 2;
+  const std::uint64_t budget =
+      host_node_count == 1
+          ? memory_size - std::min(memory_size / 4, system_memory_size + memory_size / 16)
+          : memory_size / 2;
+  return std::max(budget, min_memory_budget);
+}
+
+NodeResources compute_resources(const NodeSettings& settings, std::size_t host_node_count) {
+  const std::size_t processor_count = read_processor_limit("/") / host_node_count;
+  const std::uint64_t memory_size = read_memory_limit("/") / host_node_count;
   const std::uint64_t memory_budget =
-      settings.memory_budget.value_or(std::max(default_budget, min_memory_budget));
+      settings.memory_budget.value_or(compute_default_budget(memory_size, host_node_count));
   // Each has its own stacks, allocator cache and three descriptors.
   const std::size_t max_background_thread_count =
       std::min(memory_budget / (std::size_t{64} << 20U), DescriptorReserve().count / 32);

@@ -3,7 +3,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 
+#include "common/cache_loan.h"
 #include "server/configuration.h"
 
 namespace quorate {
@@ -19,8 +21,10 @@ struct NodeResources {
   std::size_t sql_thread_count = 0;
   std::size_t storage_thread_count = 0;
   std::size_t background_thread_count = 0;
+  std::shared_ptr<CacheLoan> cache_loan = std::make_shared<CacheLoan>();
 
-  // The remainder of the budget is for connections, write-sets and the allocator's slack.
+  // The remainder of the budget is for connections, write-sets and the allocator's slack. The
+  // caches borrow what those leave unused.
   [[nodiscard]] std::size_t get_storage_memory() const {
     return (memory_budget - fixed_memory_size) / 5 * 3;
   }
@@ -35,6 +39,10 @@ struct NodeResources {
 std::uint64_t read_memory_limit(const std::filesystem::path& root_directory);
 // The processors that the process's affinity and the CPU quotas of those groups let it use.
 std::size_t read_processor_limit(const std::filesystem::path& root_directory);
+
+// The memory_budget of a node with `memory_size` bytes, which is one of `host_node_count`.
+[[nodiscard]] std::uint64_t compute_default_budget(std::uint64_t memory_size,
+                                                   std::size_t host_node_count);
 
 // Fills unset settings from this host's memory and processors, control-group limits included,
 // shared equally by `host_node_count` nodes.

@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/cache_loan.h"
 #include "common/status_macros.h"
 #include "storage/database_directory.h"
 #include "storage/flusher.h"
+#include "storage/loan_limit.h"
 #include "storage/periodic_thread.h"
 #include "storage/tables/table_engine.h"
 
@@ -16,6 +18,7 @@ namespace quorate {
 namespace {
 
 constexpr Duration maintenance_interval = std::chrono::milliseconds(200);
+constexpr std::size_t max_loan_reserve_size = std::size_t{512} << 20U;
 
 class DiskStorage final : public Storage {
  public:
@@ -102,6 +105,8 @@ class DiskStorage final : public Storage {
   RetiredTables retired_{options_.directory, memory_plan_.recent_table_size, io_->flush_pacer};
   LayerStack layers_{options_, retired_, io_->flush_pacer};
   Flusher flusher_{layers_, retired_, io_->flush_pacer, memory_plan_.cache_size, options_};
+  LoanLimit loan_limit_{
+      static_cast<std::int64_t>(std::min(options_.memory_budget / 16, max_loan_reserve_size))};
   std::chrono::steady_clock::time_point last_sweep_time_ = std::chrono::steady_clock::now();
   std::jthread maintenance_thread_;
 };
@@ -136,14 +141,20 @@ void DiskStorage::resize_caches(Database& database, std::uint64_t database_memor
   const std::shared_ptr<RowCache> cache = layers_.get_cache();
   const auto planned_size = static_cast<std::int64_t>(memory_plan_.cache_size);
   std::int64_t available_size = planned_size;
+  std::int64_t loan_size = 0;
   if (options_.measure_free_memory) {
     const auto usage = static_cast<std::int64_t>(cache->get_memory_usage() + database_memory_size);
     available_size = usage + options_.measure_free_memory();
+    if (CacheLoan* loan = options_.cache_loan.get()) {
+      loan->borrowed_size = std::max<std::int64_t>(usage - planned_size, 0);
+      loan_size = loan_limit_.update_limit(available_size - planned_size - loan->awaited_size,
+                                           SystemClock().get_monotonic_time());
+    }
   }
   // The buckets were sized when the database was opened, perhaps empty.
   const std::size_t bucket_size = cache->get_bucket_memory_size();
   const std::size_t shared_size =
-      std::clamp(available_size, planned_size / 4, planned_size) - bucket_size;
+      std::clamp(available_size, planned_size / 4, planned_size) + loan_size - bucket_size;
   const std::size_t row_size = database.resize_caches(shared_size);
   cache->set_capacity(bucket_size + row_size);
 

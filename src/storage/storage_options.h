@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <limits>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -15,6 +16,7 @@
 
 namespace quorate {
 
+struct CacheLoan;
 struct StagedMutations;
 struct StorageState;
 
@@ -66,6 +68,8 @@ struct DiskStorageOptions {
   // Optional, and called from a thread of the storage: the bytes by which the process may still
   // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
   std::function<std::int64_t()> measure_free_memory;
+  // With this and measure_free_memory, the caches also borrow free memory beyond memory_budget.
+  std::shared_ptr<CacheLoan> cache_loan;
   // Opening deletes no file whose rows these entries cannot restore.
   RetainedEntries retained_entries;
   // Optional, and called on the thread of every read that meets a damaged or unreadable block. The

@@ -147,6 +147,13 @@ class DevCluster:
         except OSError:
             return {"state": "unresponsive" if self.get_rss_mib(node) else "exited"}
 
+    def get_metric(self, node, name):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        url = "http://{host}:{http_port}/metrics".format(**self.nodes[node])
+        with opener.open(url, timeout=30) as response:
+            lines = response.read().decode().splitlines()
+        return next(float(line.split()[-1]) for line in lines if line.startswith(f"{name} "))
+
     def get_states(self):
         return [self.get_status(node)["state"] for node in range(len(self.nodes))]
 

@@ -9,24 +9,45 @@ namespace {
 // Usage is rounded down to this, so an ordinary request never touches the shared counter.
 constexpr std::int64_t charge_step = std::int64_t{64} * 1024;
 constexpr Duration measurement_lifetime = std::chrono::milliseconds(5);
+// For a storage that has stalled.
+constexpr Duration loan_timeout = std::chrono::seconds(10);
 
 }  // namespace
 
-NodeMemory::NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_free_memory)
+NodeMemory::NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_free_memory,
+                       std::shared_ptr<CacheLoan> cache_loan)
     : rows{.capacity = query_memory_size},
       plans{.capacity = query_memory_size / 4},
       prepared_statements{.capacity = query_memory_size / 4},
       settings{.capacity = query_memory_size / 4},
       // Buffered writes are part of a request's usage, and have as much memory as queries.
       request_share_(static_cast<std::int64_t>(2 * query_memory_size)),
-      measure_free_memory_(std::move(measure_free_memory)) {}
+      measure_free_memory_(std::move(measure_free_memory)),
+      cache_loan_(std::move(cache_loan)) {}
 
 bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size) {
   const std::int64_t total = request_byte_count_ += byte_count;
-  if (total <= request_share_ || !measure_free_memory_) {
+  // The margin below the budget covers an eighth of the share, whatever the caches hold.
+  const std::int64_t unmeasured_size =
+      std::max(request_share_ - cache_loan_->borrowed_size, request_share_ / 8);
+  if (total <= unmeasured_size || !measure_free_memory_ || has_room(upcoming_size)) {
     return true;
   }
+  const MonotonicTime deadline = SystemClock().get_monotonic_time() + loan_timeout;
+  bool is_admitted = false;
+  cache_loan_->awaited_size += upcoming_size;
+  while (!is_admitted && cache_loan_->borrowed_size > 0 &&
+         SystemClock().get_monotonic_time() < deadline) {
+    sleep_for(4 * measurement_lifetime);
+    is_admitted = has_room(upcoming_size);
+  }
+  cache_loan_->awaited_size -= upcoming_size;
+  return is_admitted || request_byte_count_ <= request_share_ - cache_loan_->borrowed_size;
+}
+
+bool NodeMemory::has_room(std::int64_t upcoming_size) {
   const std::lock_guard lock(mutex_);
+  const std::int64_t total = request_byte_count_;
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
   if (total > max_request_byte_count_ || current_time - measurement_time_ > measurement_lifetime) {
     max_request_byte_count_ = total - upcoming_size + measure_free_memory_();

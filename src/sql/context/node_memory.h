@@ -4,8 +4,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <mutex>
 
+#include "common/cache_loan.h"
 #include "common/time.h"
 #include "runtime/fiber.h"
 #include "sql/context/statement_context.h"
@@ -19,10 +21,12 @@ using FreeMemoryMeter = std::function<std::int64_t()>;
 class NodeMemory {
  public:
   // Without `measure_free_memory` only the pools are limited.
-  NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_free_memory);
+  NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_free_memory,
+             std::shared_ptr<CacheLoan> cache_loan);
 
   // Adds to the bytes that requests hold. Returns false if they now exceed their share, and the
   // process has no room either once `upcoming_size` of them, which are not yet allocated, are.
+  // Waits while the caches have borrowed that room.
   [[nodiscard]] bool add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size);
   void remove_request_bytes(std::int64_t byte_count) { request_byte_count_ -= byte_count; }
   [[nodiscard]] std::int64_t get_request_byte_count() const { return request_byte_count_; }
@@ -37,8 +41,11 @@ class NodeMemory {
   QueryMemoryPool settings;
 
  private:
+  [[nodiscard]] bool has_room(std::int64_t upcoming_size);
+
   const std::int64_t request_share_;
   const FreeMemoryMeter measure_free_memory_;
+  const std::shared_ptr<CacheLoan> cache_loan_;
   std::atomic<std::int64_t> request_byte_count_ = 0;
   std::mutex mutex_;
   // The request_byte_count_ at which the process is full, as measured at measurement_time_.

@@ -11,7 +11,9 @@ constexpr double row_cache_gain = 1.0 / 3;
 // A cache's last byte earns about this share of the hits of its average byte.
 constexpr double marginal_hit_share = 0.4;
 constexpr double min_block_share = 1.0 / 32;
-constexpr double max_block_share = 1.0 / 3;
+constexpr double max_block_share = 7.0 / 8;
+// Below this share, only a sample of the point reads caches its blocks.
+constexpr double min_effective_block_share = 1.0 / 9;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ void CacheAllocator::adapt_to_reads() {
   block_hits_per_found_row_.update_totals(
       context.block_cache.get_hit_count() / reads_per_counted_read, context.found_row_count);
   block_share_ = block_hits_per_found_row_.get_value() * marginal_hit_share / row_cache_gain;
-  context.is_block_cache_effective = block_share_ > max_block_share / 3;
+  context.is_block_cache_effective = block_share_ > min_effective_block_share;
   filter_size_ =
       filter_allocator_.allocate_planes(context, files_.list_files(), filter_budget_,
                                         row_cache_gain / static_cast<double>(cache_size_ + 1));

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from cluster import wait_until
 from outcomes import (
     SUCCESS,
     try_execute,
@@ -33,6 +34,32 @@ def test_block_cache_stays_within_memory_budget(start_cluster, value_size_mib):
     time.sleep(5)
     idle_rss_mib = cluster.get_rss_mib(0)
     assert idle_rss_mib <= cluster.memory_budget_mib, f"{idle_rss_mib=:.0f}"
+
+
+@pytest.mark.resource_intensive
+def test_caches_borrow_unused_memory_and_return_it_to_a_request(start_cluster):
+    """The caches' own share of 1 GiB is 312 MiB. The request stays within that of requests."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=1024, log_retention_size="64MiB")
+    connection = cluster.execute_setup("CREATE TABLE labels (id int PRIMARY KEY, body text)")
+    for start in range(0, 500_000, 1000):
+        connection.execute(
+            f"INSERT INTO labels SELECT {start} + i, repeat('x', 1000) "
+            "FROM generate_series(1, 1000) i"
+        )
+
+    def has_borrowed_memory():
+        connection.execute(
+            "SELECT sum((SELECT length(body) FROM labels WHERE id = i * 7919::int8 % 500000)) "
+            "FROM generate_series(1, 500000) i"
+        )
+        memory_size = cluster.get_metric(0, "quorate_storage_memory_bytes")
+        unflushed_size = cluster.get_metric(0, "quorate_storage_unflushed_bytes")
+        return memory_size - unflushed_size > 380 * MEBIBYTE
+
+    wait_until(has_borrowed_memory, "the caches hold over 380 MiB", timeout=180)
+    size = 110 * MEBIBYTE
+    assert connection.execute(f"SELECT length(repeat('x', {size}))").fetchone() == (size,)
+    cluster.assert_memory_within_budget()
 
 
 @pytest.mark.parametrize("keeps_snapshots", [True, pytest.param(False, id="control")])

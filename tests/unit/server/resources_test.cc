@@ -11,8 +11,14 @@ namespace quorate {
 namespace {
 
 TEST(ResourcesTest, DefaultBudgetIsSharedByTheNodesOfAHost) {
-  EXPECT_EQ(compute_resources({}, 2).memory_budget, compute_resources({}, 1).memory_budget / 3);
+  EXPECT_EQ(compute_resources({}, 2).memory_budget, read_memory_limit("/") / 4);
   EXPECT_EQ(compute_resources({.memory_budget = 1U << 30U}, 5).memory_budget, 1U << 30U);
+}
+
+TEST(ResourcesTest, LargeHostLeavesASmallerShareToTheSystem) {
+  constexpr std::uint64_t gibibyte = std::uint64_t{1} << 30U;
+  EXPECT_EQ(compute_default_budget(8 * gibibyte, 1), 6 * gibibyte);
+  EXPECT_EQ(compute_default_budget(64 * gibibyte, 1), 58 * gibibyte);
 }
 
 class MemoryLimitTest : public testing::Test {

@@ -59,7 +59,7 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       options(std::move(engine_options)),
       functions(get_function_registry()),
       start_time(SystemClock().get_wall_time()),
-      memory(options.query_memory_size, options.measure_free_memory),
+      memory(options.query_memory_size, options.measure_free_memory, options.cache_loan),
       schema_service(manager, make_session_features(options), &memory, options.job_attempt_store) {
   schema_service.get_history_id = [this] { return options.get_log_status().history_id; };
   schema_service.get_change_supervisor().temporary_schemas.set_node_index_source(

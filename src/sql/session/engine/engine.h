@@ -10,6 +10,7 @@
 
 #include <absl/status/status.h>
 
+#include "common/cache_loan.h"
 #include "common/time.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/catalog/job_attempts.h"
@@ -60,6 +61,7 @@ struct EngineOptions {
   std::size_t query_memory_size = std::size_t{1} << 30U;
   // Optional. See NodeMemory.
   std::function<std::int64_t()> measure_free_memory;
+  std::shared_ptr<CacheLoan> cache_loan = std::make_shared<CacheLoan>();
   // Where sorts spill. If empty, they fail at their memory limit instead.
   std::string temporary_directory;
   // Such as quorate.nodes; see make_virtual_table() in sql/system/virtual_table.h.
