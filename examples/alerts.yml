@@ -71,7 +71,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is stalled or full."
       - alert: QuorateDiskFilling
-        expr: quorate_disk_available_bytes + quorate_log_bytes < quorate_storage_disk_bytes / 5
+        expr: quorate_disk_available_bytes < quorate_storage_disk_bytes / 5
         for: 5m
         labels: {severity: warning}
         annotations:

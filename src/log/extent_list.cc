@@ -5,6 +5,13 @@
 #include "common/assert.h"
 
 namespace quorate::log_format {
+namespace {
+
+std::uint64_t measure_ended_segment(const Extent& extent, const Extent& next_extent) {
+  return extent.segment_id != next_extent.segment_id ? extent.end_offset : 0;
+}
+
+}  // namespace
 
 bool LogSummary::is_continued_by(const Batch& batch) const {
   const BatchHeader& header = batch.get_header();
@@ -25,7 +32,9 @@ SparseIndex::Entry SparseIndex::find_preceding_entry(SequenceNumber sequence_num
 
 void ExtentList::prepend_extents(std::span<const Extent> extents) {
   for (std::size_t index = extents.size(); index-- > 0;) {
-    extents_.push_front({extents[index], SparseIndex(extents[index])});
+    const IndexedExtent& next = extents_.front();
+    extents_.push_front({extents[index], SparseIndex(extents[index]),
+                         next.cumulative_size - measure_ended_segment(extents[index], next.extent)});
   }
   trim_epoch_starts();
 }
@@ -47,7 +56,11 @@ void ExtentList::start_extent(SequenceNumber last_kept, std::uint64_t segment_id
   extents_.erase(extents_.begin() + static_cast<std::ptrdiff_t>(count_extents_before(last_kept)),
                  extents_.end());
   const Extent extent{segment_id, summary_.last_position, offset, offset};
-  extents_.push_back({extent, SparseIndex(extent)});
+  const std::uint64_t cumulative_size =
+      extents_.empty()
+          ? 0
+          : extents_.back().cumulative_size + measure_ended_segment(get_last_extent(), extent);
+  extents_.push_back({extent, SparseIndex(extent), cumulative_size});
 }
 
 bool ExtentList::is_oldest_segment_evictable(SequenceNumber first_required) const {
@@ -67,7 +80,7 @@ Extent ExtentList::remove_oldest_segment() {
 
 ReadRange ExtentList::find_read_range(SequenceNumber sequence_number) const {
   const std::size_t next_index = count_extents_before(sequence_number);
-  const auto& [extent, index] = extents_[next_index - 1];
+  const auto& [extent, index, cumulative_size] = extents_[next_index - 1];
   return {extent.segment_id, index.find_preceding_entry(sequence_number), extent.end_offset,
           next_index < extents_.size() ? extents_[next_index].extent.base_position.sequence_number
                                        : get_last_sequence_number()};
@@ -104,12 +117,13 @@ std::vector<Extent> ExtentList::list_extents(SequenceNumber last_kept) const {
 }
 
 std::uint64_t ExtentList::sum_segment_sizes() const {
-  std::uint64_t size = get_last_extent().end_offset;
-  for (std::size_t index = 1; index < extents_.size(); ++index) {
-    const Extent& previous = extents_[index - 1].extent;
-    size += previous.segment_id != extents_[index].extent.segment_id ? previous.end_offset : 0;
-  }
-  return size;
+  return extents_.back().cumulative_size - extents_.front().cumulative_size +
+         get_last_extent().end_offset;
+}
+
+std::uint64_t ExtentList::sum_evictable_sizes(SequenceNumber first_required) const {
+  const std::size_t index = std::max<std::size_t>(count_extents_before(first_required), 1) - 1;
+  return extents_[index].cumulative_size - extents_.front().cumulative_size;
 }
 
 std::size_t ExtentList::count_extents_before(SequenceNumber sequence_number) const {

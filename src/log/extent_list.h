@@ -101,11 +101,15 @@ class ExtentList {
   [[nodiscard]] std::vector<Extent> list_extents(SequenceNumber last_kept = {
                                                      ~std::uint64_t{0}}) const;
   [[nodiscard]] std::uint64_t sum_segment_sizes() const;
+  // Of the segments before the one that holds the entry first_required, or before the last one.
+  [[nodiscard]] std::uint64_t sum_evictable_sizes(SequenceNumber first_required) const;
 
  private:
   struct IndexedExtent {
     Extent extent;
     SparseIndex index;
+    // The difference between two extents is the size of the segments from the first to the second.
+    std::uint64_t cumulative_size = 0;
   };
 
   // The number of extents whose base is before the entry.

@@ -94,6 +94,11 @@ class Log::Implementation {
     return extents_.sum_segment_sizes();
   }
 
+  [[nodiscard]] std::uint64_t get_evictable_size(SequenceNumber first_required) const {
+    const std::lock_guard lock(state_mutex_);
+    return extents_.sum_evictable_sizes(first_required);
+  }
+
   absl::Status write(LogChange change) {
     std::unique_lock lock(state_mutex_);
     FrameNote note{.stable_position = stable_position_};
@@ -637,6 +642,10 @@ LogPosition Log::get_base_position() const {
 
 std::uint64_t Log::get_size() const {
   return implementation_->get_size();
+}
+
+std::uint64_t Log::get_evictable_size(SequenceNumber first_required_sequence_number) const {
+  return implementation_->get_evictable_size(first_required_sequence_number);
 }
 
 absl::StatusOr<DiskSpace> Log::get_disk_space() const {

@@ -110,6 +110,9 @@ class Log {
   [[nodiscard]] LogPosition get_base_position() const;
   // The bytes of retained segments.
   [[nodiscard]] std::uint64_t get_size() const;
+  // The part of that which evict() would free with a retention of zero.
+  [[nodiscard]] std::uint64_t get_evictable_size(
+      SequenceNumber first_required_sequence_number) const;
   [[nodiscard]] absl::StatusOr<DiskSpace> get_disk_space() const;
   // Of segments and manifests. It shows the progress of a call that syncs several times.
   [[nodiscard]] std::uint64_t get_sync_count() const;

@@ -10,6 +10,7 @@
 namespace quorate {
 namespace {
 
+constexpr std::uint64_t min_default_retention = std::uint64_t{64} << 30U;
 // Frequent small flushes hurt the storage, so the log may exceed a small retention by this much.
 constexpr std::uint64_t max_unflushed_log_size = std::uint64_t{256} << 20U;
 constexpr Duration min_flush_interval = std::chrono::seconds(2);
@@ -33,6 +34,11 @@ std::uint8_t to_percent(double fraction) {
 }
 
 }  // namespace
+
+std::uint64_t choose_log_retention(std::optional<std::uint64_t> configured_size,
+                                   std::uint64_t storage_size) {
+  return configured_size.value_or(std::max(storage_size, min_default_retention));
+}
 
 EvictionPlan plan_eviction(EvictionPlan configured,
                            std::optional<SequenceNumber> pinned_sequence_number,
@@ -59,7 +65,7 @@ EvictionPlan plan_eviction(EvictionPlan configured,
   return plan;
 }
 
-NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space) {
+NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space, std::uint64_t evictable_size) {
   const DiskReserve reserve(space.total_bytes);
   const std::uint64_t free_size =
       subtract_saturating(space.free_bytes, storage.unflushed_byte_count);
@@ -73,13 +79,19 @@ NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space) {
                   static_cast<double>(load.new_data_capacity) /
                       static_cast<double>(reserve.log_retention_limit - reserve.new_data_limit)));
   }
+  // Within the reserve, only an eviction that has happened counts.
+  if (load.new_data_capacity > 0) {
+    load.new_data_capacity += evictable_size;
+    load.log_capacity += evictable_size;
+  }
   return load;
 }
 
 NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace storage_space,
-                           DiskSpace log_space) {
-  NodeLoad load = compute_node_load(storage, storage_space);
-  const NodeLoad log_load = compute_node_load({}, log_space);
+                           DiskSpace log_space, std::uint64_t evictable_size) {
+  const bool shares_disk = storage_space.file_system_id == log_space.file_system_id;
+  NodeLoad load = compute_node_load(storage, storage_space, shares_disk ? evictable_size : 0);
+  const NodeLoad log_load = compute_node_load({}, log_space, evictable_size);
   load.new_data_capacity = std::min(load.new_data_capacity, log_load.new_data_capacity);
   load.log_capacity = std::min(load.log_capacity, log_load.log_capacity);
   load.disk_pressure_percent = std::max(load.disk_pressure_percent, log_load.disk_pressure_percent);
@@ -134,8 +146,10 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   const DiskSpace storage_space = parts_.storage.get_disk_space().value_or(space);
   const bool shares_disk = storage_space.file_system_id == space.file_system_id;
   const StorageStatistics storage = parts_.storage.get_statistics();
+  const std::uint64_t retention_size =
+      choose_log_retention(parts_.options.log_retention_byte_count, storage.disk_byte_count);
   const EvictionPlan plan = plan_eviction(
-      {parts_.options.log_retention_byte_count, request.first_unflushed_sequence_number},
+      {retention_size, request.first_unflushed_sequence_number},
       request.pinned_sequence_number,
       {space, log.get_size(), shares_disk ? storage.disk_byte_count : 0}, request.yielding_pin);
   if (absl::Status status =
@@ -143,13 +157,13 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
       !status.ok() && !absl::IsResourceExhausted(status)) {
     return status;
   }
-  const NodeLoad load = compute_node_load(storage, storage_space, space);
+  const NodeLoad load = compute_node_load(storage, storage_space, space, log.get_evictable_size(plan.first_required_sequence_number));
   // They may hold the last copy of a commit, so they give way only if nothing else frees the disk.
   if (request.may_evict_saved_entries && is_below_write_limit(space)) {
     log.evict_saved_entries().IgnoreError();
   }
   const bool is_log_too_long =
-      log.get_size() > 2 * parts_.options.log_retention_byte_count + max_unflushed_log_size &&
+      log.get_size() > 2 * retention_size + max_unflushed_log_size &&
       plan.first_required_sequence_number == request.first_unflushed_sequence_number;
   return PassResult{
       .base_position = log.get_base_position(),

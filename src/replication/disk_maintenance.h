@@ -27,14 +27,20 @@ struct DiskUsage {
   std::uint64_t storage_size = 0;
 };
 
+// Without configured_size, as much as storage_size and at least 64 GiB: replaying a longer log would
+// take longer than a snapshot.
+[[nodiscard]] std::uint64_t choose_log_retention(std::optional<std::uint64_t> configured_size,
+                                                 std::uint64_t storage_size);
 // Lowers `configured` as far as the disk demands.
 [[nodiscard]] EvictionPlan plan_eviction(EvictionPlan configured,
                                          std::optional<SequenceNumber> pinned_sequence_number,
                                          const DiskUsage& usage, SequenceNumber yielding_pin = {});
-[[nodiscard]] NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space);
-// For a log on another disk than the storage.
+// evictable_size is the part of the log on that disk which would yield to new data.
+[[nodiscard]] NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space,
+                                         std::uint64_t evictable_size = 0);
+// For a log that may be on another disk than the storage.
 [[nodiscard]] NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace storage_space,
-                                         DiskSpace log_space);
+                                         DiskSpace log_space, std::uint64_t evictable_size);
 
 // Keeps the log within its retention and the disk, measures this node's load, and stops a node
 // whose files are gone. The work runs on the maintenance executor, where nothing else can delay it.

@@ -53,7 +53,8 @@ struct ReplicaOptions {
   std::size_t batch_cache_byte_count = std::size_t{48} << 20U;
   std::size_t conflict_index_byte_count = std::size_t{32} << 20U;
 
-  std::uint64_t log_retention_byte_count = std::uint64_t{64} << 30U;
+  // See choose_log_retention().
+  std::optional<std::uint64_t> log_retention_byte_count;
   // Of log eviction, and of measuring the node's load.
   Duration maintenance_interval = std::chrono::milliseconds(25);
 

@@ -289,7 +289,7 @@ void add_admission_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_value("quorate_admission_wait_seconds_total",
                     "Time that bulk write-sets awaited admission", admission.wait_duration);
   metrics.add_value("quorate_disk_available_bytes",
-                    "Free space on this node's disk beyond the reserve",
+                    "Free space and evictable log on this node's disk beyond the reserve",
                     report.replica.load.new_data_capacity);
   metrics.add_value("quorate_disk_refusals_total", "Writes refused with 53100",
                     admission.disk_refusal_count);

@@ -7,6 +7,7 @@
 #include "common/thread_priority.h"
 #include "storage/overlay_iterator.h"
 #include "storage/periodic_thread.h"
+#include "storage/range_splitter.h"
 #include "storage/threaded_iterator.h"
 
 namespace quorate {
@@ -19,6 +20,9 @@ constexpr Duration full_disk_retry_interval = std::chrono::seconds(2);
 // Each part of a flush ends a file, which should not be much smaller than those of merges.
 constexpr std::size_t parts_per_table_size = 16;
 constexpr std::size_t max_part_count = 4;
+// A flush that starts with a greater backlog follows one that took longer than a table takes to
+// fill. Other flushes use one thread, which writes fewer files and disturbs clients less.
+constexpr double min_parallel_flush_backlog = 0.125;
 
 // `tables` are ordered from the oldest.
 std::unique_ptr<RowIterator> scan_tables(std::span<const UnflushedTable> tables, KeyRange range) {
@@ -36,6 +40,29 @@ std::unique_ptr<RowIterator> scan_tables(std::span<const UnflushedTable> tables,
     }
   }
   return rows;
+}
+
+// Returns the keys that divide `table` into parts of at least part_size bytes, for one thread each.
+// See journal/loading.md and journal/catch-up-under-load.md.
+std::vector<std::string> list_split_keys(const UnflushedTable& table, std::size_t part_size,
+                                         double backlog) {
+  const auto count_parts = [&](std::uint64_t size) {
+    return std::min<std::size_t>(size / part_size + 1, max_part_count);
+  };
+  if (table.staged_rows != nullptr) {
+    const std::vector<std::string_view> keys =
+        table.staged_rows->list_split_keys(count_parts(table.staged_rows->estimate_size({})));
+    return {keys.begin(), keys.end()};
+  }
+  std::vector<std::string> keys;
+  if (backlog > min_parallel_flush_backlog) {
+    RangeSplitter splitter({}, std::bind_front(&RecentTable::estimate_size, table.rows.get()));
+    for (RangeSplitter::Part& part : splitter.take_parts(count_parts(table.used_size))) {
+      keys.push_back(std::move(part.end));
+    }
+    keys.pop_back();
+  }
+  return keys;
 }
 
 }  // namespace
@@ -132,14 +159,12 @@ absl::Status Flusher::flush_oldest_table() {
     discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
   }
   const StagedRows* staged_rows = tables.front().staged_rows.get();
-  std::vector<std::string_view> end_keys;
-  // Flushes limit the rate of a load. See journal/loading.md.
-  if (staged_rows != nullptr && tables.size() == 1) {
-    const std::size_t part_size = layers_.get_table_size() / parts_per_table_size;
-    end_keys = staged_rows->list_split_keys(
-        std::min<std::size_t>(staged_rows->estimate_size({}) / part_size + 1, max_part_count));
+  std::vector<std::string> end_keys;
+  if (tables.size() == 1) {
+    end_keys = list_split_keys(tables.front(), layers_.get_table_size() / parts_per_table_size,
+                               layers_.measure_flush_backlog());
   }
-  end_keys.push_back(key_space_end);
+  end_keys.emplace_back(key_space_end);
   std::vector<std::unique_ptr<RowIterator>> owned_parts;
   std::vector<RowIterator*> parts;
   for (std::string_view begin_key; const std::string_view end_key : end_keys) {

@@ -368,6 +368,12 @@ std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discar
           })};
 }
 
+double LayerStack::measure_flush_backlog() const {
+  const std::scoped_lock lock(mutex_);
+  return static_cast<double>(sum_used_sizes() - (sealed_.empty() ? 0 : sealed_.front().used_size)) /
+         static_cast<double>(flush_threshold_);
+}
+
 void LayerStack::finish_flush(std::shared_ptr<const Snapshot> base, std::size_t table_count) {
   const std::scoped_lock lock(mutex_);
   flushed_snapshot_ = std::move(base);

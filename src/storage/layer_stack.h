@@ -64,6 +64,8 @@ class LayerStack {
   // the last one that discards rows, which is sealed for that purpose. Omits those that exceed the
   // flush limit.
   [[nodiscard]] std::vector<UnflushedTable> get_tables_to_flush(bool includes_discards);
+  // The size of the tables after the oldest sealed one, in units of a full table.
+  [[nodiscard]] double measure_flush_backlog() const;
   // Replaces those tables and the base with `base`. Precondition: no reset() in between.
   void finish_flush(std::shared_ptr<const Snapshot> base, std::size_t table_count = 1);
   // Every later apply() and wait_for_flush() returns `status`.

@@ -132,6 +132,16 @@ TEST_F(LogTest, TimestampIsThatOfTheContainingBatch) {
   EXPECT_TRUE(absl::IsNotFound(log->read_timestamp(SequenceNumber{0}).status()));
 }
 
+TEST_F(LogTest, EvictionFreesTheEvictableSize) {
+  for (const SequenceNumber first_required : {SequenceNumber{1}, {20}, {21}, {45}, {71}}) {
+    const std::uint64_t expected_size = log->get_size() - log->get_evictable_size(first_required);
+    ASSERT_TRUE(log->evict(0, first_required).ok());
+    EXPECT_EQ(log->get_size(), expected_size);
+    EXPECT_EQ(log->get_evictable_size(first_required), 0U);
+  }
+  EXPECT_GT(log->get_base_position().sequence_number.value, 40U);
+}
+
 TEST_F(LogTest, EvictionStopsAtRetentionSize) {
   ASSERT_TRUE(log->evict(30000, SequenceNumber{71}).ok());
   EXPECT_EQ(log->get_base_position().sequence_number.value, 40U);

@@ -62,5 +62,19 @@ TEST(DiskMaintenanceTest, UnflushedDataCountsAsUsedSpace) {
   EXPECT_LT(load.disk_pressure_percent, 100);
 }
 
+TEST(DiskMaintenanceTest, TheDefaultRetentionFollowsALargeStorage) {
+  EXPECT_EQ(choose_log_retention(std::nullopt, gibibyte), 64 * gibibyte);
+  EXPECT_EQ(choose_log_retention(std::nullopt, 300 * gibibyte), 300 * gibibyte);
+  EXPECT_EQ(choose_log_retention(gibibyte, 300 * gibibyte), gibibyte);
+}
+
+TEST(DiskMaintenanceTest, EvictableLogCountsAsFreeSpaceOnItsDiskOutsideTheReserve) {
+  const DiskSpace space{100 * gibibyte, gibibyte};
+  EXPECT_EQ(compute_node_load({}, space, space, gibibyte).new_data_capacity, 1280 * mebibyte);
+  const DiskSpace other_space{100 * gibibyte, gibibyte, /*file_system_id=*/1};
+  EXPECT_EQ(compute_node_load({}, other_space, space, gibibyte).new_data_capacity, 256 * mebibyte);
+  EXPECT_EQ(compute_node_load({}, {100 * gibibyte, 512 * mebibyte}, gibibyte).new_data_capacity, 0U);
+}
+
 }  // namespace
 }  // namespace quorate

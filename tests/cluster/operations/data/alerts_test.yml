@@ -80,9 +80,7 @@ tests:
     input_series:
       - {series: 'quorate_state{instance="a",state="synced"}', values: 1x10}
       - {series: 'quorate_disk_available_bytes{instance="a"}', values: 5x10}
-      - {series: 'quorate_disk_available_bytes{instance="b"}', values: 5x10}
-      - {series: 'quorate_log_bytes{instance="a"}', values: 5x10}
-      - {series: 'quorate_log_bytes{instance="b"}', values: 50x10}
+      - {series: 'quorate_disk_available_bytes{instance="b"}', values: 55x10}
       - {series: 'quorate_storage_disk_bytes{instance="a"}', values: 100x10}
       - {series: 'quorate_storage_disk_bytes{instance="b"}', values: 100x10}
       - {series: 'quorate_disk_refusals_total{instance="a"}', values: 0+1x10}
