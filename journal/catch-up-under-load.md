@@ -60,3 +60,30 @@ West fetched 385 MB of compressible wide rows from central on the emulated netwo
 cluster and a load of 65 on the machine. Three simultaneous pairs took 4.87, 4.98 and 4.97 s before, and
 2.84, 3.00 and 2.78 s after. With the small entries of `evening-sort`, backlogs of under 100 MB were too short
 to show a difference. Applying those took 1.2 us each, which allows 800,000 a second.
+
+## Parallel flushes
+
+A profile of a joiner gave 1.3 to 1.4 us per entry for the one flush thread, and 1.15 for the applier. A flush now
+uses up to four threads if the later tables already hold an eighth of a table when it starts, which means that
+the previous flush took longer than a table takes to fill. Splitting every flush was rejected: it multiplies the
+small files, and takes processors from clients when nothing waits for it.
+
+A node fetched 4.0 million `evening-sort` entries (936 MB) over loopback, with a budget of 1,500 MiB and a load of
+17 on the machine's 32 cores. The runs alternated.
+
+| | Entries a second | Seconds that the applier waited for flushes |
+|---|---|---|
+| One thread | 787,000; 709,000; 739,000 | 0; 0.80; 0.75 |
+| Up to four | 798,000; 801,000; 785,000 | 0; 0; 0 |
+
+The default rate limit allows 896,000 of these entries a second, and a link of 1 Gbit/s about 800,000. The applier
+ran for 74% to 81% of the time, so it was left alone. With data beyond the memory, merges cost more; that was not
+measured.
+
+## The default retention
+
+Replaying the log takes about as long per byte as a snapshot, so the default retention is the storage's size, and at
+least 64 GiB. The log then often fills the disk up to the 5% that eviction keeps free. So the evictable log counts
+as available space, for the admission of large transactions and for the replacement of a damaged storage. Within
+the reserve it does not count, so writes still stop if eviction falls behind. Summing the segments' sizes took
+time in proportion to their number, under the writer's mutex and 120 times a second; it now uses running totals.

@@ -33,8 +33,9 @@ SparseIndex::Entry SparseIndex::find_preceding_entry(SequenceNumber sequence_num
 void ExtentList::prepend_extents(std::span<const Extent> extents) {
   for (std::size_t index = extents.size(); index-- > 0;) {
     const IndexedExtent& next = extents_.front();
-    extents_.push_front({extents[index], SparseIndex(extents[index]),
-                         next.cumulative_size - measure_ended_segment(extents[index], next.extent)});
+    extents_.push_front(
+        {extents[index], SparseIndex(extents[index]),
+         next.cumulative_size - measure_ended_segment(extents[index], next.extent)});
   }
   trim_epoch_starts();
 }

@@ -65,7 +65,8 @@ EvictionPlan plan_eviction(EvictionPlan configured,
   return plan;
 }
 
-NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space, std::uint64_t evictable_size) {
+NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space,
+                           std::uint64_t evictable_size) {
   const DiskReserve reserve(space.total_bytes);
   const std::uint64_t free_size =
       subtract_saturating(space.free_bytes, storage.unflushed_byte_count);
@@ -149,15 +150,15 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   const std::uint64_t retention_size =
       choose_log_retention(parts_.options.log_retention_byte_count, storage.disk_byte_count);
   const EvictionPlan plan = plan_eviction(
-      {retention_size, request.first_unflushed_sequence_number},
-      request.pinned_sequence_number,
+      {retention_size, request.first_unflushed_sequence_number}, request.pinned_sequence_number,
       {space, log.get_size(), shares_disk ? storage.disk_byte_count : 0}, request.yielding_pin);
   if (absl::Status status =
           log.evict(plan.retention_byte_count, plan.first_required_sequence_number);
       !status.ok() && !absl::IsResourceExhausted(status)) {
     return status;
   }
-  const NodeLoad load = compute_node_load(storage, storage_space, space, log.get_evictable_size(plan.first_required_sequence_number));
+  const NodeLoad load = compute_node_load(
+      storage, storage_space, space, log.get_evictable_size(plan.first_required_sequence_number));
   // They may hold the last copy of a commit, so they give way only if nothing else frees the disk.
   if (request.may_evict_saved_entries && is_below_write_limit(space)) {
     log.evict_saved_entries().IgnoreError();

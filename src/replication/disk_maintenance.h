@@ -27,8 +27,8 @@ struct DiskUsage {
   std::uint64_t storage_size = 0;
 };
 
-// Without configured_size, as much as storage_size and at least 64 GiB: replaying a longer log would
-// take longer than a snapshot.
+// Without configured_size, as much as storage_size and at least 64 GiB. Replaying a longer log
+// would take longer than a snapshot.
 [[nodiscard]] std::uint64_t choose_log_retention(std::optional<std::uint64_t> configured_size,
                                                  std::uint64_t storage_size);
 // Lowers `configured` as far as the disk demands.

@@ -120,6 +120,8 @@ struct ChunkRequest {
   // The joiner has staged everything up to this many times transfer_chunk_size before `offset`, so
   // the donor may release that.
   static constexpr std::uint64_t window_chunk_count = 6;
+  // In a request without bytes: the joiner has abandoned the checkpoint. Release 0.5.0 ignores it.
+  static constexpr std::uint64_t release_offset = UINT64_MAX;
 
   std::uint64_t checkpoint_id = 0;
   std::uint64_t offset = 0;

@@ -248,9 +248,10 @@ void Node::start_services() {
             const Log& log = data_directory_.get_log();
             const std::uint64_t storage_size =
                 data_directory_.get_storage().get_statistics().disk_byte_count;
-            return sql::LogStatus{view.cluster_id.value + view.history_epoch.value,
-                                  log.get_base_position().sequence_number, log.get_size(),
-                                  choose_log_retention(node_.settings.log_retention_size, storage_size)};
+            return sql::LogStatus{
+                view.cluster_id.value + view.history_epoch.value,
+                log.get_base_position().sequence_number, log.get_size(),
+                choose_log_retention(node_.settings.log_retention_size, storage_size)};
           },
       .plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
       .query_memory_size = resources_.get_query_memory(),

@@ -203,6 +203,12 @@ std::size_t CheckpointLeases::start_read(NodeId node, const CheckpointRead& read
   return std::min({read.size, max_chunk_size, total_size - std::min(read.offset, total_size)});
 }
 
+void CheckpointLeases::cancel_lease(NodeId node, std::uint64_t checkpoint_id) {
+  if (const Lease* lease = find_lease(node, checkpoint_id)) {
+    end_lease(std::ranges::find(leases_, lease, [](const Lease& each) { return &each; }));
+  }
+}
+
 void CheckpointLeases::update_backup(std::uint64_t checkpoint_id, bool is_complete,
                                      ManifestHandler handle_manifest) {
   Lease* lease = find_lease({}, checkpoint_id);

@@ -42,6 +42,7 @@ class CheckpointLeases {
   // recipient are invoked in order.
   void read_chunk(const CheckpointRecipient& recipient, const CheckpointRead& read,
                   ChunkHandler handle_chunk);
+  void cancel_lease(NodeId node, std::uint64_t checkpoint_id);
   // Renews a backup's lease, or with is_complete releases its checkpoint. The log then stays pinned
   // for transfer_timeout, so that the handler can take the pin over.
   void update_backup(std::uint64_t checkpoint_id, bool is_complete,

@@ -168,6 +168,10 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
 }
 
 void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
+  if (request.size == 0 && request.offset == ChunkRequest::release_offset) {
+    parts_.leases.cancel_lease(joiner, request.checkpoint_id);
+    return;
+  }
   const std::uint64_t window_size =
       ChunkRequest::window_chunk_count *
       std::max<std::uint64_t>(request.size, parts_.options.transfer_chunk_size);

@@ -1,6 +1,8 @@
 #include "replication/transfer/donor_selector.h"
 
 #include <algorithm>
+#include <functional>
+#include <set>
 #include <tuple>
 
 namespace quorate {
@@ -11,6 +13,13 @@ namespace {
 constexpr unsigned max_timeout_count = 4;
 // Round trips within one such step count as equal, so that a donor is not changed for noise.
 constexpr Duration round_trip_step = std::chrono::milliseconds(4);
+
+// All false for a healthy node. The worst condition is first.
+using HealthRank = std::tuple<bool, bool, bool>;
+
+HealthRank rank_health(const MemberStatus& status) {
+  return {status.service.is_storage_damaged, !status.service.is_synced, status.is_disk_stalled};
+}
 
 }  // namespace
 
@@ -38,9 +47,8 @@ bool DonorSelector::has_range(NodeId node, const MemberStatus& status) {
          histories_[node].refused_sequence_number != last_position.sequence_number + 1;
 }
 
-std::optional<NodeId> DonorSelector::select_donor(
-    absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible) {
-  std::optional<std::tuple<MonotonicTime, bool, bool, bool, std::int64_t, bool, NodeId>> best_rank;
+std::vector<NodeId> DonorSelector::rank_donors(Filter is_eligible) {
+  std::set<std::tuple<MonotonicTime, HealthRank, std::int64_t, bool, NodeId>> ranks;
   for (const auto& [node, peer] : group_.get_peers()) {
     const MemberStatus& status = peer.get_status();
     if (peer.is_reachable() && status.is_verified &&
@@ -48,15 +56,30 @@ std::optional<NodeId> DonorSelector::select_donor(
       // The sequencer's neighbor must win although a step may lie between their round trips.
       const bool is_sequencer = node == group_.get_sequencer();
       // Failures do not expire during a catch-up, so that every donor gets its turn.
-      const std::tuple rank(
-          histories_[node].failure_time, status.service.is_storage_damaged,
-          !status.service.is_synced, status.is_disk_stalled,
-          group_.estimate_round_trip(node) / round_trip_step + (is_sequencer ? 1 : 0), is_sequencer,
-          node);
-      best_rank = std::min(best_rank.value_or(rank), rank);
+      ranks.emplace(histories_[node].failure_time, rank_health(status),
+                    group_.estimate_round_trip(node) / round_trip_step + (is_sequencer ? 1 : 0),
+                    is_sequencer, node);
     }
   }
-  return best_rank ? std::optional(std::get<NodeId>(*best_rank)) : std::nullopt;
+  std::vector<NodeId> donors;
+  std::ranges::transform(ranks, std::back_inserter(donors),
+                         [](const auto& rank) { return std::get<NodeId>(rank); });
+  return donors;
+}
+
+std::optional<NodeId> DonorSelector::select_donor(Filter is_eligible) {
+  const std::vector<NodeId> donors = rank_donors(is_eligible);
+  return donors.empty() ? std::nullopt : std::optional(donors.front());
+}
+
+std::vector<NodeId> DonorSelector::list_healthy_donors(Filter is_eligible) {
+  return rank_donors([&](NodeId node, const MemberStatus& status) {
+    return rank_health(status) == HealthRank{} && is_eligible(node, status);
+  });
+}
+
+std::vector<NodeId> DonorSelector::list_healthy_log_donors() {
+  return list_healthy_donors(std::bind_front(&DonorSelector::has_range, this));
 }
 
 std::optional<NodeId> DonorSelector::select_log_donor(NodeId required_node) {

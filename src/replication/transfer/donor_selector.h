@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 
@@ -14,14 +15,18 @@ namespace quorate {
 // Ranks the peers as donors, by their heartbeats and by how they have served this node.
 class DonorSelector {
  public:
+  using Filter = absl::FunctionRef<bool(NodeId, const MemberStatus&)>;
+
   explicit DonorSelector(const GroupMember& group) : group_(group) {}
 
   // The best reachable peer that is verified in the promised epoch and satisfies `is_eligible`.
-  [[nodiscard]] std::optional<NodeId> select_donor(
-      absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible);
+  [[nodiscard]] std::optional<NodeId> select_donor(Filter is_eligible);
   // The best one that has the entry after this node's log, and is `required_node` unless that is
   // zero.
   [[nodiscard]] std::optional<NodeId> select_log_donor(NodeId required_node = {});
+  // Those among them that are worth a change of donors, best first.
+  [[nodiscard]] std::vector<NodeId> list_healthy_donors(Filter is_eligible);
+  [[nodiscard]] std::vector<NodeId> list_healthy_log_donors();
 
   void record_failure(NodeId donor, MonotonicTime time) { histories_[donor].failure_time = time; }
   void record_timeout(NodeId donor, MonotonicTime time) {
@@ -45,6 +50,7 @@ class DonorSelector {
     unsigned timeout_count = 0;
   };
 
+  [[nodiscard]] std::vector<NodeId> rank_donors(Filter is_eligible);
   [[nodiscard]] bool has_range(NodeId node, const MemberStatus& status);
 
   const GroupMember& group_;

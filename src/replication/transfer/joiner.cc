@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "common/assert.h"
 #include "replication/message_codec.h"
 
@@ -30,12 +32,18 @@ void Joiner::send_due_fetches() {
     no_donor_time_.reset();
     if (group.has_live_sequencer()) {
       reset_donor_histories();
+      change_policy_.end_transfer();
+      faster_donor_ = last_donor_ = {};
     }
     return;
   }
   const bool uses_site_donor = site_node && !progress_.is_needed_for_quorum();
+  if (!uses_site_donor) {
+    change_slow_donor();
+  }
+  const NodeId required_donor = uses_site_donor ? *site_node : faster_donor_;
   if (!fetches_.empty()) {
-    if (!uses_site_donor || fetches_.back().donor == site_node) {
+    if (!required_donor || fetches_.back().donor == required_donor) {
       extend_fetches();
     }
     return;
@@ -46,8 +54,7 @@ void Joiner::send_due_fetches() {
       (is_sent_live(next_sequence_number) && parts_.thread.current_time < next_live_fetch_time_)) {
     return;
   }
-  const std::optional<NodeId> donor =
-      donors_.select_log_donor(uses_site_donor ? *site_node : NodeId{});
+  const std::optional<NodeId> donor = donors_.select_log_donor(required_donor);
   if (donor) {
     no_donor_time_.reset();
     if (can_fetch()) {
@@ -76,6 +83,30 @@ void Joiner::reset_donor_histories() {
   const StorageReplacement& replacement = applier_.get_replacement();
   donors_.reset_histories(parts_.group.is_fetch_needed() || replacement.is_damaged() ||
                           replacement.get_checkpoint_floor());
+}
+
+void Joiner::change_slow_donor() {
+  const GroupMember& group = parts_.group;
+  if (faster_donor_ && !donors_.select_log_donor(faster_donor_)) {
+    faster_donor_ = {};
+  }
+  const SequenceNumber last_sequence_number = group.get_log().get_last_position().sequence_number;
+  const std::uint64_t missing_entry_count =
+      std::max(group.get_cluster_stable_sequence_number(), last_sequence_number) -
+      last_sequence_number;
+  const TransferSample sample{.donor = last_donor_,
+                              .remaining_size = missing_entry_count * mean_entry_size_,
+                              .is_waiting = !fetches_.empty() && can_fetch()};
+  if (!last_donor_ || !group.has_live_sequencer() ||
+      !change_policy_.record_sample(sample, parts_.thread.current_time)) {
+    return;
+  }
+  if (const std::optional<NodeId> donor =
+          change_policy_.choose_faster_donor(sample, donors_.list_healthy_log_donors())) {
+    spdlog::info("changing the donor of a slow catch-up: donor={} previous_donor={}",
+                 group.get_node_name(*donor), group.get_node_name(last_donor_));
+    faster_donor_ = *donor;
+  }
 }
 
 bool Joiner::can_fetch() const {
@@ -183,6 +214,7 @@ void Joiner::expire_fetches() {
   } else if (current_time >= fetch_deadline_) {
     donors_.record_timeout(fetch.donor, current_time);
     site_donor_.record_failure();
+    faster_donor_ = {};
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
     fetches_.clear();
   } else if (fetch.request.epoch != group.get_promised_epoch() || !continues_log || is_donor_lost ||
@@ -236,6 +268,9 @@ void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
     entry_count += batch.get_header().entry_count;
   }
   complete_fetches();
+  last_donor_ = donor;
+  mean_entry_size_ = reply.batches.size() / std::max<std::uint64_t>(entry_count, 1);
+  change_policy_.record_received(reply.batches.size());
   progress_.charge_rate_limit(reply.batches.size());
   progress_.record_received(TransferKind::incremental, donor, entry_count, reply.batches.size(),
                             applier_.get_lag_entry_count());

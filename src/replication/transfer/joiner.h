@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "replication/transfer/donor_change_policy.h"
 #include "replication/transfer/site_donor.h"
 #include "replication/transfer/snapshot_scheduler.h"
 
@@ -43,6 +44,7 @@ class Joiner {
 
   void send_due_fetches();
   void reset_donor_histories();
+  void change_slow_donor();
   // Drops the fetches that the log has passed, and appends the early replies that continue it.
   void complete_fetches();
   void expire_fetches();
@@ -59,6 +61,12 @@ class Joiner {
   DonorSelector donors_{parts_.group};
   SiteDonor site_donor_{parts_.group};
   SnapshotScheduler snapshots_;
+  DonorChangePolicy change_policy_{parts_.options};
+  // The choice of that policy, until it times out or the log has caught up. Zero for none.
+  NodeId faster_donor_;
+  // Of the last reply. Zero before the first one of a catch-up.
+  NodeId last_donor_;
+  std::uint64_t mean_entry_size_ = 0;
   // Consecutive ranges from one donor.
   std::deque<OutstandingFetch> fetches_;
   // For the reply to the first of them.

@@ -120,6 +120,28 @@ bool SnapshotReceiver::is_donor_silent() const {
          parts_.thread.current_time - last_reply_time_ > 2 * parts_.options.transfer_timeout;
 }
 
+void SnapshotReceiver::release_checkpoint() {
+  parts_.sender.send_message(
+      donor_, ChunkRequest{manifest_.checkpoint_id, ChunkRequest::release_offset, 0});
+  finish_transfer(absl::CancelledError("another donor is faster"));
+}
+
+std::optional<TransferSample> SnapshotReceiver::get_sample() const {
+  const bool is_donor_absent =
+      !parts_.group.get_peers().at(donor_).is_reachable() &&
+      parts_.thread.current_time - last_reply_time_ > parts_.options.transfer_timeout;
+  if (result_ || phase_ != Phase::receiving || is_donor_absent ||
+      !parts_.group.has_live_sequencer()) {
+    return std::nullopt;
+  }
+  // A slow local disk fills the window with chunks that have arrived.
+  return TransferSample{
+      .donor = donor_,
+      .staged_size = staged_offset_,
+      .remaining_size = total_size_ - staged_offset_,
+      .is_waiting = requested_offset_ - received_offset_ > received_offset_ - staged_offset_};
+}
+
 void SnapshotReceiver::check_donor() {
   const MonotonicTime current_time = parts_.thread.current_time;
   const Duration elapsed = current_time - std::exchange(last_check_time_, current_time);

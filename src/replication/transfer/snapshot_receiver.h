@@ -4,12 +4,14 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "group/group_member.h"
 #include "replication/applier.h"
 #include "replication/message_sender.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
+#include "replication/transfer/donor_change_policy.h"
 #include "replication/transfer/transfer_progress.h"
 #include "storage/storage.h"
 
@@ -52,6 +54,14 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   // True if the donor has not answered for a few seconds.
   [[nodiscard]] bool is_donor_silent() const;
   void abandon_donor() { finish_transfer(absl::UnavailableError("the donor stopped answering")); }
+  // Ends the transfer, and lets the donor delete its checkpoint.
+  void release_checkpoint();
+  // Nullopt unless chunks are being received, from a donor that is reachable or has just answered.
+  [[nodiscard]] std::optional<TransferSample> get_sample() const;
+  // Returns the bytes that have arrived since the previous call.
+  [[nodiscard]] std::uint64_t take_received_size() {
+    return effort_.received_size - std::exchange(taken_size_, effort_.received_size);
+  }
 
   [[nodiscard]] NodeId get_donor() const { return donor_; }
   // Of the donor's checkpoint; zero until its manifest has arrived.
@@ -93,6 +103,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   // Of the latest probe, until it is answered. No chunk is requested meanwhile.
   std::optional<std::uint64_t> probe_offset_;
   SnapshotEffort effort_;
+  std::uint64_t taken_size_ = 0;
   // The part of the time since the last reply in which another donor could have served.
   Duration waited_duration_{0};
   MonotonicTime last_check_time_ = parts_.thread.current_time;

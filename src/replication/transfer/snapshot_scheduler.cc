@@ -207,7 +207,7 @@ bool SnapshotScheduler::check_disk_space() {
 }
 
 void SnapshotScheduler::start_snapshot(NodeId donor, SequenceNumber after_sequence_number) {
-  QUORATE_ASSERT(!receiver_, "a snapshot from donor={} is in progress",
+  QUORATE_ASSERT(!receiver_ || receiver_->get_result(), "a snapshot from donor={} is in progress",
                  parts_.group.get_node_name(receiver_->get_donor()));
   const std::uint64_t staged_size = staged_ && staged_->donor == donor ? staged_->size : 0;
   staged_.reset();
@@ -215,10 +215,34 @@ void SnapshotScheduler::start_snapshot(NodeId donor, SequenceNumber after_sequen
                                                  after_sequence_number, staged_size);
 }
 
+void SnapshotScheduler::change_slow_donor() {
+  change_policy_.record_received(receiver_->take_received_size());
+  const std::optional<TransferSample> sample = receiver_->get_sample();
+  if (!sample || !change_policy_.record_sample(*sample, parts_.thread.current_time)) {
+    return;
+  }
+  const SequenceNumber after_sequence_number =
+      applier_.get_replacement().get_checkpoint_floor().value_or(
+          parts_.group.get_stable_sequence_number());
+  const auto can_donate = [&](NodeId /*node*/, const MemberStatus& status) {
+    return status.service.applied_sequence_number > after_sequence_number;
+  };
+  if (const std::optional<NodeId> donor =
+          change_policy_.choose_faster_donor(*sample, donors_.list_healthy_donors(can_donate))) {
+    spdlog::info(
+        "changing the donor of a slow snapshot: donor={} previous_donor={} discarded_bytes={}",
+        parts_.group.get_node_name(*donor), parts_.group.get_node_name(sample->donor),
+        sample->staged_size);
+    receiver_->release_checkpoint();
+    start_snapshot(*donor, after_sequence_number);
+  }
+}
+
 void SnapshotScheduler::advance_snapshot() {
   if (!receiver_) {
     return;
   }
+  change_slow_donor();
   receiver_->send_due_requests();
   release_superseded_log();
   if (receiver_->is_donor_silent() && has_alternative()) {
@@ -230,6 +254,7 @@ void SnapshotScheduler::advance_snapshot() {
   }
   if (result->ok()) {
     spdlog::info("snapshot installed: position={}", applier_.get_state().position);
+    change_policy_.end_transfer();
   } else {
     handle_failure(*result);
   }

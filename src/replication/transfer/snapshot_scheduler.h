@@ -42,6 +42,8 @@ class SnapshotScheduler {
   bool check_disk_space();
   void defer_replacement(Duration min_delay);
   void start_snapshot(NodeId donor, SequenceNumber after_sequence_number);
+  // Begins again with another donor if that will finish sooner.
+  void change_slow_donor();
   // True if this node can serve again without waiting for a silent donor.
   [[nodiscard]] bool has_alternative();
   // Lets a lost storage's log be evicted, as far as the donor's checkpoint supersedes it.
@@ -56,6 +58,7 @@ class SnapshotScheduler {
   DonorSelector& donors_;
   absl::AnyInvocable<void()> request_data_discard_;
   std::shared_ptr<SnapshotReceiver> receiver_;
+  DonorChangePolicy change_policy_{parts_.options};
   // What an earlier process staged, until this one starts a transfer.
   std::optional<StagedCheckpoint> staged_ = parts_.storage.read_staged_checkpoint();
   // When another donor than that of staged_ was first available.

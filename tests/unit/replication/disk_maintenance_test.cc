@@ -73,7 +73,8 @@ TEST(DiskMaintenanceTest, EvictableLogCountsAsFreeSpaceOnItsDiskOutsideTheReserv
   EXPECT_EQ(compute_node_load({}, space, space, gibibyte).new_data_capacity, 1280 * mebibyte);
   const DiskSpace other_space{100 * gibibyte, gibibyte, /*file_system_id=*/1};
   EXPECT_EQ(compute_node_load({}, other_space, space, gibibyte).new_data_capacity, 256 * mebibyte);
-  EXPECT_EQ(compute_node_load({}, {100 * gibibyte, 512 * mebibyte}, gibibyte).new_data_capacity, 0U);
+  EXPECT_EQ(compute_node_load({}, {100 * gibibyte, 512 * mebibyte}, gibibyte).new_data_capacity,
+            0U);
 }
 
 }  // namespace
