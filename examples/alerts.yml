@@ -28,6 +28,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} serves no clients."
+      - alert: QuorateNodeDegraded
+        expr: quorate_is_degraded == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow, and sends its clients to other nodes."
       - alert: QuorateNodeLagging
         expr: quorate_lag_seconds > 0.5 and ignoring(state) quorate_state{state="synced"} == 1
         for: 2m

@@ -131,6 +131,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Serving 10,200 connections](client-connections.md)
 - [Client sockets: epoll against io_uring](client-sockets.md)
 - [Logins under overload](reconnect-storms.md)
+- [A slow node sends its clients away](slow-nodes.md)
 - [When a stalled node exits](stalled-threads.md)
 - [The wait before the submission](request-wait.md)
 

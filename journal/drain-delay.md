@@ -15,8 +15,7 @@ once, HAProxy had not yet checked, and the login reached the same node. After on
 | A node that stops being synced, diverges or finds damage | The delay ends: it refuses logins anyway, or must answer nothing more | |
 | Further causes of a drain | `DrainController` keeps a set of triggers, and serves when it is empty, so that one cause's end cannot undo another's drain | A flag |
 
-A trigger for slow nodes will need more than an enumerator: it must close gradually, and spare sessions with state. That belongs in
-`SqlServer::suspend_service`; the health checks and the delay are shared.
+[A slow node](slow-nodes.md) shares the health checks and the delay, but is no trigger: it closes gradually, spares some sessions, and never waits for them to end.
 
 ## Results
 

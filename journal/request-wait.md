@@ -17,7 +17,7 @@ and tens of ms for the rest, because they begin when the commit is submitted. Th
 The stamp is that of the last packet read, on the wall clock, so its age is limited to 0 to 60 s.
 
 There are two histograms. The wait until the submission or reply includes execution, so one report or lock wait raises it on a healthy node. The part before
-execution does not, and is the one to compare between nodes. A pipelining client still raises it with its own earlier requests.
+execution does not, and is the one to compare between nodes. A pipelining client raised it with its own earlier requests, so it now starts at the read for those.
 
 A fixed sample of one in 16 would miss a pause with few clients. The period instead doubles or halves, from 1 to 64, towards one sample per millisecond and loop.
 A request that is not sampled costs a few branches and a counter.

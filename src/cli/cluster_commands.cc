@@ -263,6 +263,7 @@ bool print_status(const Configuration& configuration, bool is_json) {
       continue;
     }
     row.back() += status.value("is_drained", false) ? ", drained" : "";
+    row.back() += status.value("is_degraded", false) ? ", degraded" : "";
     const std::uint64_t applied = status["applied_sequence_number"];
     row.insert(row.end(),
                {status["is_sequencer"] == true ? "sequencer" : "-", status["view_id"].dump(),

@@ -174,6 +174,7 @@ bool Connection::process_handshake() {
   ++loop_.get_context().accepted_connection_count;
   session_.emplace(loop_.get_context().engine, channel_, handshake_->get_request(),
                    [&loop = loop_, id = id_] { loop.terminate_connection(id); });
+  client_key_ = handshake_->get_client_key();
   handshake_.reset();
   schedule_liveness_check();
   loop_.get_context().record_handshake_end(/*was_stalled=*/false);
@@ -186,7 +187,8 @@ bool Connection::process_handshake() {
 }
 
 // Sets `sample` if the message begins a request that is timed.
-std::optional<Message> Connection::read_command(std::optional<RequestSample>& sample) {
+std::optional<Message> Connection::read_command(std::optional<RequestSample>& sample,
+                                                bool is_pipelined) {
   if (!dispatcher_->is_between_requests()) {
     return reader_.read_message(Framing::command);
   }
@@ -199,7 +201,7 @@ std::optional<Message> Connection::read_command(std::optional<RequestSample>& sa
   }
   if (const auto arrival_time = stream_.get_arrival_time();
       arrival_time && sampler.is_sample_due()) {
-    sample.emplace(sampler, *arrival_time);
+    sample.emplace(sampler, *arrival_time, is_pipelined);
   } else {
     sampler.skip_request();
   }
@@ -210,10 +212,20 @@ std::optional<Message> Connection::read_command(std::optional<RequestSample>& sa
 bool Connection::process_commands() {
   deadline_.reset();
   std::optional<RequestSample> sample;
-  while (const std::optional<Message> message = read_command(sample)) {
+  bool is_pipelined = false;
+  while (const std::optional<Message> message =
+             read_command(sample, std::exchange(is_pipelined, true))) {
     EpollLoop::wait_for_stage(TurnStage::execution);
     if (sample) {
       sample->record_execution_start();
+    }
+    if (dispatcher_->is_between_requests() && message->type != 'X' && is_shed()) {
+      sample.reset();
+      close_between_requests(
+          SqlError(SqlState::admin_shutdown, "terminating connection because the node is slow")
+              .with_detail("The request was not run.")
+              .with_hint("Connect again, and repeat the request."));
+      return false;
     }
     if (fatal_error_ || !dispatcher_->handle_message(*message) || fatal_error_) {
       return false;
@@ -238,7 +250,7 @@ bool Connection::prepare_for_idle() {
     return true;
   }
   if (is_drained()) {
-    finish_drain();
+    close_between_requests(make_shutdown_error());
     return false;
   }
   while (session_->has_notifications() && dispatcher_->is_between_requests()) [[unlikely]] {
@@ -262,12 +274,19 @@ bool Connection::is_drained() const {
          !session_->is_in_transaction();
 }
 
+bool Connection::is_shed() {
+  ClientShedder& shedder = loop_.get_context().shedder;
+  shedder.record_request(activity_interval_);
+  return shedder.is_closing() && client_key_ && !fatal_error_ && !session_->is_bound_to_node() &&
+         shedder.claim_close(*client_key_, SystemClock().get_monotonic_time());
+}
+
 // The client may have sent further requests, and not yet have read the answers of committed ones.
-void Connection::finish_drain() {
+void Connection::close_between_requests(const SqlError& error) {
   dispatcher_.reset();
   session_.reset();
   const bool has_unacknowledged_answers = stream_.has_unacknowledged_output();
-  channel_.send_fatal_error(make_shutdown_error());
+  channel_.send_fatal_error(error);
   channel_.flush_output();
   stream_.finish_output(has_unacknowledged_answers);
 }

@@ -40,11 +40,14 @@ class Connection final : public DescriptorHandler {
   void start_fiber();
   void process_input();
   bool process_handshake();
-  std::optional<Message> read_command(std::optional<RequestSample>& sample);
+  std::optional<Message> read_command(std::optional<RequestSample>& sample, bool is_pipelined);
   bool process_commands();
   bool prepare_for_idle();
   [[nodiscard]] bool is_drained() const;
-  void finish_drain();
+  // Whether the degraded node closes the session instead of starting the request that was just
+  // read.
+  [[nodiscard]] bool is_shed();
+  void close_between_requests(const sql::SqlError& error);
   void close_connection();
   void set_deadline(Duration timeout);
   void start_timer();
@@ -61,6 +64,8 @@ class Connection final : public DescriptorHandler {
   bool is_handshake_stalled_ = false;
   // It counts against max_connections.
   bool is_admitted_ = false;
+  // See ClientShedder::record_request().
+  std::uint32_t activity_interval_ = 0;
   SocketStream stream_;
   MessageReader reader_;
   ProtocolChannel channel_;
@@ -69,6 +74,8 @@ class Connection final : public DescriptorHandler {
   // Null once authenticated.
   std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<sql::SqlError> fatal_error_;
+  // See Handshake::get_client_key().
+  std::optional<ClientKey> client_key_;
   // Of authentication or of the idle timeout.
   std::optional<MonotonicTime> deadline_;
   // Timers cannot be cancelled, so a later deadline reuses the earliest pending one.

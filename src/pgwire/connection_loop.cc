@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+
+#include "pgwire/processor_clock.h"
 
 namespace quorate::pgwire {
 
@@ -66,7 +69,13 @@ ConnectionLoop::ConnectionLoop(ServerContext& context, std::string thread_name)
         if (Connection* connection = find_connection(id)) {
           connection->continue_handshake();
         }
-      }) {}
+      }) {
+  loop_.post([this] {
+    if (clockid_t clock = 0; pthread_getcpuclockid(pthread_self(), &clock) == 0) {
+      processor_clock_ = clock;
+    }
+  });
+}
 
 ConnectionLoop::~ConnectionLoop() {
   loop_.stop();
@@ -75,6 +84,7 @@ ConnectionLoop::~ConnectionLoop() {
 void ConnectionLoop::add_connection(int descriptor, ClientOrigin origin) {
   loop_.post([this, descriptor, origin = std::move(origin)]() mutable {
     origin.is_node_drained = is_draining_;
+    origin.shedder = &context_.shedder;
     const std::uint64_t id = next_connection_id_++;
     if (is_draining_) {
       drained_connection_ids_.insert(id);
@@ -134,6 +144,11 @@ void ConnectionLoop::terminate_revoked_connections() {
       connection->terminate_if_revoked(*access);
     }
   });
+}
+
+Duration ConnectionLoop::get_processor_time() const {
+  const std::optional<clockid_t> clock = processor_clock_;
+  return clock ? read_processor_clock(*clock) : Duration::zero();
 }
 
 Connection* ConnectionLoop::find_connection(std::uint64_t id) {

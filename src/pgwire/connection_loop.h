@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
+#include <ctime>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -19,7 +20,7 @@ namespace quorate::pgwire {
 
 [[nodiscard]] sql::SqlError make_shutdown_error();
 
-// What the loops of one server share. Thread-safe. No statement touches it.
+// What the loops of one server share. Thread-safe. Statements touch only `shedder`.
 struct ServerContext {
   // Tells the audit log. Of the failed authentications, counts all and logs at most one a second.
   void record_login_failure(const Handshake& handshake, const sql::SqlError& error);
@@ -53,6 +54,7 @@ struct ServerContext {
   std::atomic<MonotonicTime> last_failure_log_time{};
   std::mutex mutex;
   std::condition_variable connections_closed;
+  ClientShedder shedder;
 };
 
 // One thread and the connections that it serves.
@@ -70,6 +72,7 @@ class ConnectionLoop {
   void terminate_connections();
   void stop_draining();
   void terminate_revoked_connections();
+  [[nodiscard]] Duration get_processor_time() const;
 
   // Null once the connection has been destroyed.
   [[nodiscard]] Connection* find_connection(std::uint64_t id);
@@ -88,6 +91,8 @@ class ConnectionLoop {
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
   RequestSampler request_sampler_;
+  // Nullopt until the thread has run its first task.
+  std::atomic<std::optional<clockid_t>> processor_clock_;
   EpollLoop loop_;
   LoginQueue login_queue_;
 };

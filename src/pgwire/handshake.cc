@@ -7,6 +7,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "runtime/fiber.h"
 #include "sql/catalog/predefined_roles.h"
 #include "sql/types/integer.h"
 #include "sql/types/text.h"
@@ -19,6 +20,8 @@ using sql::SqlState;
 constexpr std::uint32_t cancel_request_code = 80'877'102;
 constexpr std::uint32_t tls_request_code = 80'877'103;
 constexpr std::uint32_t gss_request_code = 80'877'104;
+
+constexpr Duration verdict_poll_interval = std::chrono::milliseconds(10);
 
 constexpr std::int32_t authentication_ok = 0;
 constexpr std::int32_t authentication_sasl = 10;
@@ -190,6 +193,35 @@ void Handshake::require_certificate(const ClientAccess& access) {
   }
 }
 
+void Handshake::require_shedder_admission() {
+  if (origin_.shedder == nullptr || request_.is_replication) {
+    return;
+  }
+  std::string_view application_name;
+  for (const auto& [name, value] : request_.settings) {
+    if (name == "application_name") {
+      application_name = value;
+    }
+  }
+  const ClientKey key =
+      make_client_key(origin_.is_same_host ? "" : origin_.address, request_.user_name,
+                      request_.database_name, application_name);
+  const auto decide_login = [&] {
+    return origin_.shedder->decide_login(key, SystemClock().get_monotonic_time());
+  };
+  LoginVerdict verdict = decide_login();
+  for (; verdict == LoginVerdict::undecided; verdict = decide_login()) {
+    sleep_for(verdict_poll_interval);
+  }
+  if (verdict == LoginVerdict::refuse) {
+    throw FatalError(sql::SqlError(SqlState::cannot_connect_now, "the node is slow")
+                         .with_hint("Use another node. If there is none, connect again."));
+  }
+  if (verdict == LoginVerdict::admit) {
+    client_key_ = key;
+  }
+}
+
 HandshakeResult Handshake::begin_authentication() {
   if (request_.user_name.empty()) {
     throw FatalError(SqlState::invalid_authorization_specification,
@@ -211,6 +243,7 @@ HandshakeResult Handshake::begin_authentication() {
                                    fmt::format("connections from {} require TLS", origin_.address))
                          .with_hint("Connect with sslmode=require or sslmode=verify-full."));
   }
+  require_shedder_admission();
   const std::shared_ptr<const sql::Catalog> catalog = sql::look_up_credentials(engine_, request_);
   const std::shared_ptr<const ClientAccess> access = get_client_access_();
   const LoginMethod method = access->choose_method(origin_.address, [&](const auto& patterns) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "pgwire/client_access.h"
+#include "pgwire/client_shedder.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/protocol_channel.h"
 #include "pgwire/scram.h"
@@ -23,6 +24,8 @@ struct ClientOrigin {
   bool is_node_stalled = false;
   // The same, after `quorate node drain`.
   bool is_node_drained = false;
+  // Decides whether a degraded node admits the login. May be null.
+  ClientShedder* shedder = nullptr;
 };
 
 [[nodiscard]] sql::SqlError make_connection_limit_error();
@@ -49,6 +52,8 @@ class Handshake {
   // What the logs, but not the client, may learn about a failed login.
   [[nodiscard]] const std::string& get_failure_detail() const { return failure_detail_; }
   [[nodiscard]] bool is_authenticating() const { return phase_ != Phase::startup; }
+  // Nullopt if a degraded node must not close the session.
+  [[nodiscard]] std::optional<ClientKey> get_client_key() const { return client_key_; }
 
  private:
   enum class Phase : std::uint8_t { startup, first_scram_message, final_scram_message };
@@ -57,6 +62,7 @@ class Handshake {
   void answer_encryption_request(bool& was_requested, bool is_accepted);
   void read_startup_parameters(std::uint32_t version, FieldReader& fields);
   HandshakeResult begin_authentication();
+  void require_shedder_admission();
   void require_certificate(const ClientAccess& access);
   HandshakeResult handle_scram_message(const Message& message);
 
@@ -71,6 +77,7 @@ class Handshake {
   bool was_gss_requested_ = false;
   sql::StartupRequest request_;
   std::string failure_detail_;
+  std::optional<ClientKey> client_key_;
   std::optional<ScramExchange> scram_;
 };
 

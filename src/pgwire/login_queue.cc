@@ -1,9 +1,9 @@
 #include "pgwire/login_queue.h"
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
 
+#include "pgwire/processor_clock.h"
 #include "runtime/offload.h"
 
 namespace quorate::pgwire {
@@ -19,12 +19,6 @@ constexpr Duration min_client_timeout = std::chrono::milliseconds(200);
 constexpr Duration client_timeout_lifetime = std::chrono::seconds(10);
 // However late the loop runs, its TLS thread may use one processor divided by this.
 constexpr int max_pause_ratio = 4;
-
-Duration get_thread_processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-}
 
 }  // namespace
 
@@ -61,9 +55,9 @@ void LoginQueue::run_tls_step(absl::FunctionRef<void()> step) {
   run_offloaded([this](Task task) { tls_thread_.post(std::move(task)); },
                 [&] {
                   start_time = SystemClock().get_monotonic_time();
-                  processor_time = -get_thread_processor_time();
+                  processor_time = -read_processor_clock();
                   step();
-                  processor_time += get_thread_processor_time();
+                  processor_time += read_processor_clock();
                   end_time = SystemClock().get_monotonic_time();
                 });
   mean_tls_step_duration_ += (end_time - start_time - mean_tls_step_duration_) / 8;

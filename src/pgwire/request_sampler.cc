@@ -44,9 +44,10 @@ RequestWaits RequestSampler::get_waits() const {
   return waits_;
 }
 
-RequestSample::RequestSample(RequestSampler& sampler, MonotonicTime arrival_time)
+RequestSample::RequestSample(RequestSampler& sampler, MonotonicTime arrival_time, bool is_pipelined)
     : sampler_(sampler),
       arrival_time_(arrival_time),
+      queue_start_time_(is_pipelined ? SystemClock().get_monotonic_time() : arrival_time),
       weight_(sampler.begin_sample(SystemClock().get_monotonic_time())) {
   set_submission_time_destination(&submission_time_);
 }
@@ -60,8 +61,8 @@ RequestSample::~RequestSample() {
 
 void RequestSample::record_execution_start() {
   if (!std::exchange(has_execution_started_, true)) {
-    sampler_.record_wait(&RequestWaits::queue, SystemClock().get_monotonic_time() - arrival_time_,
-                         weight_);
+    sampler_.record_wait(&RequestWaits::queue,
+                         SystemClock().get_monotonic_time() - queue_start_time_, weight_);
   }
 }
 

@@ -13,7 +13,7 @@ namespace quorate::pgwire {
 struct RequestWaits {
   void add_waits(const RequestWaits& other);
 
-  // Until its execution starts.
+  // Until its execution starts, without the time behind its connection's earlier requests.
   StageHistogram queue;
   // Until its commit is submitted or, without one, its reply is sent.
   StageHistogram total;
@@ -41,7 +41,7 @@ class RequestSampler {
 // Times the current fiber's request, which must just have been read, until its destruction.
 class RequestSample {
  public:
-  RequestSample(RequestSampler& sampler, MonotonicTime arrival_time);
+  RequestSample(RequestSampler& sampler, MonotonicTime arrival_time, bool is_pipelined);
   RequestSample(const RequestSample&) = delete;
   RequestSample& operator=(const RequestSample&) = delete;
   ~RequestSample();
@@ -52,6 +52,7 @@ class RequestSample {
  private:
   RequestSampler& sampler_;
   MonotonicTime arrival_time_;
+  MonotonicTime queue_start_time_;
   std::optional<MonotonicTime> submission_time_;
   std::uint64_t weight_;
   bool has_execution_started_ = false;

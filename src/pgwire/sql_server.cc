@@ -304,17 +304,33 @@ std::vector<Executor*> SqlServer::list_session_executors() const {
   return executors;
 }
 
+std::vector<Duration> SqlServer::list_processor_times() const {
+  std::vector<Duration> times;
+  for (std::size_t index = 0; index + 1 < state_->loops.size(); ++index) {
+    times.push_back(state_->loops[index]->get_processor_time());
+  }
+  return times;
+}
+
+pgwire::ClientShedder& SqlServer::get_shedder() {
+  return state_->context.shedder;
+}
+
 SqlServerStatistics SqlServer::get_statistics() const {
   const pgwire::ServerContext& context = state_->context;
   pgwire::RequestWaits request_waits;
   for (const auto& loop : state_->loops) {
     request_waits.add_waits(loop->get_request_sampler().get_waits());
   }
+  const std::uint64_t max_session_count = context.max_session_count;
   return {.open_connection_count = context.open_connection_count,
           .accepted_connection_count = context.accepted_connection_count,
           .refused_connection_count = context.refused_connection_count,
           .authentication_failure_count = context.authentication_failure_count,
-          .request_waits = request_waits};
+          .free_session_count =
+              max_session_count - std::min(context.session_count.load(), max_session_count),
+          .request_waits = request_waits,
+          .shedding = context.shedder.get_counts()};
 }
 
 }  // namespace quorate

@@ -12,6 +12,7 @@
 #include "common/executor.h"
 #include "common/time.h"
 #include "pgwire/client_access.h"
+#include "pgwire/client_shedder.h"
 #include "pgwire/request_sampler.h"
 
 struct ssl_ctx_st;  // OpenSSL's SSL_CTX
@@ -48,7 +49,10 @@ struct SqlServerStatistics {
   std::uint64_t accepted_connection_count = 0;
   std::uint64_t refused_connection_count = 0;
   std::uint64_t authentication_failure_count = 0;
+  // Until the limit of sessions.
+  std::uint64_t free_session_count = 0;
   pgwire::RequestWaits request_waits;
+  pgwire::SheddingCounts shedding;
 };
 
 // Serves the PostgreSQL protocol on its own event-loop threads. Thread-safe.
@@ -79,6 +83,9 @@ class SqlServer {
   [[nodiscard]] SqlServerStatistics get_statistics() const;
   // Those of the threads that serve sessions. Valid until the server is destroyed.
   [[nodiscard]] std::vector<Executor*> list_session_executors() const;
+  // Of the same threads, since their start.
+  [[nodiscard]] std::vector<Duration> list_processor_times() const;
+  [[nodiscard]] pgwire::ClientShedder& get_shedder();
 
  private:
   explicit SqlServer(std::unique_ptr<State> state);

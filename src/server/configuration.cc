@@ -268,6 +268,7 @@ void read_settings(TableReader& reader, NodeSettings& settings) {
   reader.read_duration("verify_interval", settings.verify_interval);
   reader.read_duration("drain_delay", settings.reloadable.drain_delay);
   reader.read_duration("drain_timeout", settings.reloadable.drain_timeout);
+  reader.read_boolean("shed_clients", settings.reloadable.shed_clients);
   reader.read_roles("audited_roles", settings.reloadable.audited_roles);
   reader.read_string(
       "log_level", settings.reloadable.log_level,

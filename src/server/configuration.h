@@ -31,6 +31,7 @@ struct ReloadableSettings {
   bool slow_query_literals = false;
   Duration drain_delay = std::chrono::seconds(3);
   Duration drain_timeout = std::chrono::seconds(5);
+  bool shed_clients = true;
   std::string log_level = "info";
   std::vector<std::string> audited_roles;
   // Only in a [[nodes]] table. Empty if there is none.

@@ -21,8 +21,9 @@ bool DrainController::add_trigger(DrainTrigger trigger) {
   }
   triggers_.insert(trigger);
   const ReloadableSettings settings = get_settings_();
-  if (!is_draining_.exchange(true) && has_passed_health_check_) {
-    wait_for_load_balancers(settings.drain_delay);
+  if (const Duration delay = get_delay();
+      !is_draining_.exchange(true) && delay > Duration::zero()) {
+    wait_for_load_balancers(delay);
   }
   if (trigger == DrainTrigger::shutdown) {
     sql_server_.drain(settings.drain_timeout);

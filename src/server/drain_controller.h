@@ -31,6 +31,10 @@ class DrainController {
 
   // Until the first call, no load balancer routes to this node, so a drain has no delay.
   void record_passed_health_check() { has_passed_health_check_ = true; }
+  // How long load balancers need to notice failing health checks.
+  [[nodiscard]] Duration get_delay() const {
+    return has_passed_health_check_ ? get_settings_().drain_delay : Duration::zero();
+  }
   [[nodiscard]] bool is_draining() const { return is_draining_; }
 
  private:

@@ -233,6 +233,12 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.sql_server.refused_connection_count);
   metrics.add_value("quorate_drained", "1 while the node is drained or stopping",
                     report.is_drained ? 1 : 0);
+  metrics.add_value("quorate_is_degraded", "1 while the node is slow and sends its clients away",
+                    report.is_degraded ? 1 : 0);
+  metrics.add_value("quorate_shed_sessions_total", "Sessions closed because the node was slow",
+                    report.sql_server.shedding.closed_session_count);
+  metrics.add_value("quorate_shed_logins_total", "Logins refused because the node was slow",
+                    report.sql_server.shedding.refused_login_count);
   metrics.add_value("quorate_audit_log_dropped_lines_total",
                     "Lines that the audit log could not buffer",
                     report.engine.dropped_audit_line_count);

@@ -211,7 +211,7 @@ void Node::open_replica() {
   };
   hooks.handle_direct_message = [this](NodeId sender, std::string_view payload) {
     if (is_started_) {
-      peer_calls_->handle_message(*engine_, sender, payload);
+      peer_calls_->handle_message(*engine_, *degradation_monitor_, sender, payload);
     }
   };
   replica_ = require_value(Replica::open(make_replica_options(),
@@ -303,6 +303,13 @@ void Node::start_services() {
       [this] {
         return replica_->get_state() == NodeState::synced && !has_diverged_ && !is_damaged_;
       });
+  degradation_monitor_ = std::make_unique<DegradationMonitor>(DegradationMonitor::Dependencies{
+      .replica = *replica_,
+      .sql_server = *sql_server_,
+      .drain_controller = *drain_controller_,
+      .get_settings = [this] { return reloader_->get_settings(); },
+      .send_report = std::bind_front(&PeerCalls::send_report, peer_calls_.get()),
+      .local_node = make_node_id(node_.name)});
   reloader_->handle_change = [this] {
     sql_server_->set_max_connection_count(reloader_->get_settings().max_connections);
     sql_server_->terminate_revoked_connections();
@@ -355,6 +362,9 @@ void Node::stop_threads() {
   if (admin_service_) {
     admin_service_->stop_control_thread();
   }
+  if (degradation_monitor_) {
+    degradation_monitor_->stop_thread();
+  }
   sql_server_.reset();
   if (admin_service_) {
     admin_service_->stop();
@@ -404,7 +414,8 @@ NodeReport Node::collect_report() const {
           .backups = admin_service_->get_backup_statistics(),
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget,
-          .is_drained = drain_controller_->is_draining()};
+          .is_drained = drain_controller_->is_draining(),
+          .is_degraded = degradation_monitor_->is_degraded()};
 }
 
 HttpResponse Node::report_readiness(unsigned draining_status_code) const {
@@ -419,6 +430,9 @@ HttpResponse Node::report_readiness(unsigned draining_status_code) const {
   }
   const NodeState state = replica_->get_state();
   if (state == NodeState::synced) {
+    if (degradation_monitor_->is_degraded()) {
+      return {.status_code = draining_status_code, .body = "degraded\n"};
+    }
     drain_controller_->record_passed_health_check();
   }
   return {.status_code = state == NodeState::synced ? 200U : 503U,

@@ -9,6 +9,7 @@
 #include "server/boot_clock.h"
 #include "server/configuration_reloader.h"
 #include "server/data_directory.h"
+#include "server/degradation_monitor.h"
 #include "server/drain_controller.h"
 #include "server/http_server.h"
 #include "server/node_report.h"
@@ -90,6 +91,7 @@ class Node {
   std::unique_ptr<AdminService> admin_service_;
   std::unique_ptr<SqlServer> sql_server_;
   std::unique_ptr<DrainController> drain_controller_;
+  std::unique_ptr<DegradationMonitor> degradation_monitor_;
 };
 
 }  // namespace quorate

@@ -145,6 +145,7 @@ std::string format_status_json(const NodeReport& report) {
       {"storage_byte_count", report.storage.disk_byte_count},
       {"available_byte_count", report.replica.load.new_data_capacity},
       {"is_drained", report.is_drained},
+      {"is_degraded", report.is_degraded},
       {"connection_count", report.sql_server.open_connection_count},
       {"applied_commit_count", status.counters.applied_commit_count},
       {"local_commit_count", report.transactions.commit_count},

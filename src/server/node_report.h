@@ -33,6 +33,7 @@ struct NodeReport {
   WallTime certificate_expiry_time;
   std::uint64_t memory_budget = 0;
   bool is_drained = false;
+  bool is_degraded = false;
 };
 
 // The document of GET /status.

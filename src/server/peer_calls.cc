@@ -36,7 +36,7 @@ struct CancelReply {
   void serialize(auto& archive) { archive(call_id); }
 };
 
-using PeerMessage = std::variant<CancelRequest, CancelReply, CallMessage>;
+using PeerMessage = std::variant<CancelRequest, CancelReply, CallMessage, ServiceReport>;
 
 // Returns nullopt if `cluster_version` has no message for the encoded sql::PeerRequest.
 std::optional<PeerMessage> make_request_message(std::uint64_t call_id, const std::string& request,
@@ -95,13 +95,22 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
   return std::move(call.replies);
 }
 
-void PeerCalls::handle_message(sql::Engine& engine, NodeId sender, std::string_view payload) {
+void PeerCalls::send_report(NodeId destination, const ServiceReport& report) {
+  if (replica_.get_cluster_version() >= ClusterVersion::v6) {
+    replica_.send_direct_message(destination, encode(PeerMessage(report)));
+  }
+}
+
+void PeerCalls::handle_message(sql::Engine& engine, DegradationMonitor& monitor, NodeId sender,
+                               std::string_view payload) {
   auto message = decode<PeerMessage>(payload);
   if (const auto* cancel = std::get_if<CancelRequest>(&message)) {
     std::ignore = sql::serve_peer_request(engine.get_state(), cancel->request);
     replica_.send_direct_message(sender, encode(PeerMessage(CancelReply{cancel->call_id})));
   } else if (const auto* reply = std::get_if<CancelReply>(&message)) {
     record_reply(sender, reply->call_id, {});
+  } else if (auto* report = std::get_if<ServiceReport>(&message)) {
+    monitor.handle_report(sender, std::move(*report));
   } else if (auto& call = std::get<CallMessage>(message); call.is_reply) {
     record_reply(sender, call.call_id, std::move(call.payload));
   } else {

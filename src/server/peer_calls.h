@@ -10,11 +10,13 @@
 #include "common/random.h"
 #include "replication/replica.h"
 #include "runtime/worker_thread.h"
+#include "server/degradation_monitor.h"
 #include "sql/session/engine/engine.h"
 
 namespace quorate {
 
-// Carries the requests of sql/session/monitoring/peer_requests.h between nodes. Thread-safe.
+// Carries the requests of sql/session/monitoring/peer_requests.h between nodes, and their
+// ServiceReports. Thread-safe.
 class PeerCalls {
  public:
   PeerCalls(Replica& replica, NodeId local_node) : replica_(replica), local_node_(local_node) {}
@@ -22,8 +24,11 @@ class PeerCalls {
   // See sql::EngineOptions::call_peers.
   std::vector<sql::PeerReply> call_peers(const std::string& request,
                                          std::optional<std::int32_t> node_index);
+  // Does nothing before cluster version 6.
+  void send_report(NodeId destination, const ServiceReport& report);
   // Throws DecodeError. `engine` must live until stop_thread().
-  void handle_message(sql::Engine& engine, NodeId sender, std::string_view payload);
+  void handle_message(sql::Engine& engine, DegradationMonitor& monitor, NodeId sender,
+                      std::string_view payload);
   void stop_thread() { thread_.stop(); }
 
  private:

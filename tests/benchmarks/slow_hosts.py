@@ -34,11 +34,16 @@ def pause_repeatedly(process_id: int, withheld_share: float, end_time: float) ->
 def measure_fault(options: argparse.Namespace, is_control: bool) -> float:
     """Returns the p99 of the writes after SETTLING_SECONDS, or infinity if one fails."""
     with measure.create_cluster(options) as cluster:
+        if options.no_shedding:
+            cluster.settings["shed_clients"] = False
+            cluster.write_configuration()
+            cluster.run_command("config", "reload")
         # The fault begins during the warm-up, so that the report covers only its settled part.
         load = measure.start_quorate_load(
             options,
             cluster,
             lead_seconds=SETTLING_SECONDS,
+            connections=options.connections,
             warmup=HEALTHY_SECONDS + SETTLING_SECONDS,
             duration=options.fault_duration - SETTLING_SECONDS,
         )
@@ -59,8 +64,13 @@ def measure_fault(options: argparse.Namespace, is_control: bool) -> float:
         ]
         for thread in threads:
             thread.start()
+        degradation_seconds: dict[str, float] = {}
         while time.monotonic() < end_time:
             epochs.add(observer.get_metrics()["quorate_epoch"])
+            for node in cluster.nodes:
+                if node.get_status().get("is_degraded"):
+                    seconds = time.monotonic() - end_time + options.fault_duration
+                    degradation_seconds.setdefault(node.name, round(seconds, 1))
             time.sleep(0.2)
         for thread in threads:
             thread.join()
@@ -78,6 +88,9 @@ def measure_fault(options: argparse.Namespace, is_control: bool) -> float:
                     name: node["writes"]["p99_ms"] for name, node in report["nodes"].items()
                 },
                 "epoch_changes": len(epochs) - 1,
+                "slow_nodes": [node.name for node in slow_nodes],
+                "degradation_seconds": degradation_seconds,
+                "second_p99_ms": [round(each["p99_ms"] or -1) for each in report["seconds"]],
                 "failure_count": report["writes"]["failure_count"],
                 "steal_ms": round(report["steal_ms_per_second"]),
             }
@@ -94,6 +107,9 @@ def main() -> None:
     parser.add_argument("--fault-duration", type=int, default=40)
     parser.add_argument("--rate", type=int, default=60_000)
     parser.add_argument("--parcels", type=int, default=1_000_000)
+    parser.add_argument("--connections", type=int, default=10_200)
+    parser.add_argument("--no-shedding", action="store_true", help="Set shed_clients = false")
+    parser.add_argument("--no-control", action="store_true")
     with tempfile.TemporaryDirectory() as directory:
         defaults = argparse.Namespace(
             full_size=False,
@@ -107,9 +123,10 @@ def main() -> None:
             output=Path(directory, "output"),
         )
         options = parser.parse_args(namespace=defaults)
-        slow_p99_ms, control_p99_ms = (
-            measure_fault(options, is_control) for is_control in (False, True)
-        )
+        slow_p99_ms = measure_fault(options, is_control=False)
+        if options.no_control:
+            return
+        control_p99_ms = measure_fault(options, is_control=True)
     print(
         f"p99 of {slow_p99_ms:.0f} ms with slow nodes, and {control_p99_ms:.0f} ms with dead ones"
     )

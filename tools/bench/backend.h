@@ -62,6 +62,7 @@ enum class Outcome : std::uint8_t {
   unavailable,      // rolled back; the node refuses work for now
   unknown,          // a commit may or may not have taken effect
   connection_lost,  // as unknown, and the connection is unusable
+  node_is_slow,     // the request was not run, and the connection is closed or was refused
   error,
 };
 

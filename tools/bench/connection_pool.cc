@@ -16,7 +16,8 @@ constexpr Duration refusal_backoff = 100ms;
 constexpr Duration unresponsive_timeout = 1s;
 constexpr Duration migration_delay = 1s;
 constexpr Duration initial_connect_timeout = 15s;
-constexpr std::size_t max_requested_count = 16;
+constexpr Duration moved_connection_lifetime = 60s;
+constexpr std::size_t max_requested_count = 32;
 
 // Returns share `index` of `total` divided into `share_count` nearly equal parts.
 std::size_t compute_share(std::size_t total, std::size_t share_count, std::size_t index) {
@@ -72,13 +73,13 @@ void ConnectionPool::open_all_connections() {
 }
 
 void ConnectionPool::adopt_new_connections(MonotonicTime current_time) {
-  std::vector<ConnectResult> results;
+  std::vector<std::pair<std::size_t, ConnectResult>> results;
   {
     const std::lock_guard lock(results_mutex_);
     results.swap(results_);
   }
-  for (ConnectResult& result : results) {
-    Node& node = nodes_[result.node_index];
+  for (auto& [node_index, result] : results) {
+    Node& node = nodes_[node_index];
     --node.requested_count;
     if (!result.connection) {
       node.unreachable_since = node.unreachable_since.value_or(current_time);
@@ -90,7 +91,10 @@ void ConnectionPool::adopt_new_connections(MonotonicTime current_time) {
     node.last_progress_time = current_time;
     ++node.open_count;
     PooledConnection& connection = connections_.emplace_front(
-        PooledConnection{std::move(result.connection), result.node_index});
+        PooledConnection{std::move(result.connection), node_index, result.server_index});
+    if (result.server_index != node_index) {
+      connection.expiry_time = current_time + moved_connection_lifetime;
+    }
     connection.position = connections_.begin();
     epoll_event event{.events = EPOLLIN, .data = {.ptr = &connection}};
     if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, connection.connection->get_socket(), &event) !=
@@ -130,12 +134,15 @@ void ConnectionPool::maintain_connections(MonotonicTime current_time) {
     while (node.open_count + node.requested_count < target_count &&
            node.requested_count < request_limit && current_time >= node.next_connect_time) {
       ++node.requested_count;
-      connectors_[index].request_connection([this, index](auto connection, std::string error) {
+      connectors_[index].request_connection([this, index](ConnectResult result) {
         const std::lock_guard lock(results_mutex_);
-        results_.push_back({index, std::move(connection), std::move(error)});
+        results_.emplace_back(index, std::move(result));
       });
     }
-    if (node.open_count > target_count && !node.idle_connections.empty()) {
+    if (!node.idle_connections.empty() &&
+        (node.open_count > target_count ||
+         (node.idle_connections.front()->expiry_time < current_time &&
+          node.requested_count == 0))) {
       close_connection(*node.idle_connections.front());
     }
   }

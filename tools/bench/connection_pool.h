@@ -17,7 +17,12 @@ namespace quorate::bench {
 
 struct PooledConnection {
   std::unique_ptr<AsyncConnection> connection;
+  // The node whose share of the connections it belongs to.
   std::size_t node_index = 0;
+  // Differs if that node was slow, and refused the login.
+  std::size_t server_index = 0;
+  // Only then does it expire, so that the client tries its host list again.
+  MonotonicTime expiry_time = MonotonicTime::max();
   bool is_idle = false;
   MonotonicTime request_time;
   // Empty while the connection is idle or rolls back.
@@ -72,11 +77,6 @@ class ConnectionPool {
     // The last reply, or the last instant at which no request was outstanding.
     MonotonicTime last_progress_time;
   };
-  struct ConnectResult {
-    std::size_t node_index;
-    std::unique_ptr<AsyncConnection> connection;
-    std::string error;
-  };
 
   void adopt_new_connections(MonotonicTime current_time);
   [[nodiscard]] std::size_t compute_target_count(const Node& node,
@@ -92,7 +92,8 @@ class ConnectionPool {
   std::list<PooledConnection> connections_;
   std::size_t next_failover_index_ = 0;
   std::mutex results_mutex_;
-  std::vector<ConnectResult> results_;
+  // With the index of the node that each was requested for.
+  std::vector<std::pair<std::size_t, ConnectResult>> results_;
 };
 
 }  // namespace quorate::bench

@@ -127,9 +127,14 @@ Outcome classify_sqlstate(std::string_view sqlstate) {
   return Outcome::error;
 }
 
+// Any other 57P01 may have interrupted a commit.
+bool mentions_slow_node(std::string_view message) {
+  return message.find("the node is slow") != std::string_view::npos;
+}
+
 DatabaseError make_connection_error(const PGconn* connection) {
-  return {Outcome::connection_lost,
-          std::string(absl::StripAsciiWhitespace(PQerrorMessage(connection)))};
+  const std::string message(absl::StripAsciiWhitespace(PQerrorMessage(connection)));
+  return {mentions_slow_node(message) ? Outcome::node_is_slow : Outcome::connection_lost, message};
 }
 
 DatabaseError make_result_error(const PGconn* connection, const PGresult* result) {
@@ -138,7 +143,9 @@ DatabaseError make_result_error(const PGconn* connection, const PGresult* result
   if (sqlstate == nullptr || message == nullptr) {
     return make_connection_error(connection);
   }
-  return {classify_sqlstate(sqlstate), fmt::format("{}: {}", sqlstate, message)};
+  const bool is_node_slow = std::string_view(sqlstate) == "57P01" && mentions_slow_node(message);
+  return {is_node_slow ? Outcome::node_is_slow : classify_sqlstate(sqlstate),
+          fmt::format("{}: {}", sqlstate, message)};
 }
 
 std::int64_t read_binary_int4(const PGresult* result, int column_index) {
@@ -208,6 +215,9 @@ class PostgresAsyncConnection final : public AsyncConnection {
         return std::exchange(reply_, {});
       } else {
         add_result(result.get());
+        if (reply_.outcome == Outcome::node_is_slow) {
+          return reply_;
+        }
       }
     }
     return Reply{.outcome = Outcome::connection_lost, .error_message = "connection lost"};

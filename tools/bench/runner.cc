@@ -79,12 +79,10 @@ void RunResult::merge_from(const RunResult& other) {
 RunResult run_workload(const Options& options, const Backend& backend, Ledger& ledger,
                        absl::FunctionRef<WallTime()> choose_start_time) {
   const std::size_t node_count = options.count_active_nodes();
-  // A login mostly waits for two round trips to a quorum, so more threads than processors help.
-  constexpr std::size_t connector_thread_count = 12;
   std::deque<Connector> connectors;
   std::deque<CommitTimeline> timelines;
   for (std::size_t index = 0; index < node_count; ++index) {
-    connectors.emplace_back(backend, options.endpoints[index], connector_thread_count);
+    connectors.emplace_back(options, backend, index);
     timelines.emplace_back(options.duration);
   }
   std::deque<Worker> workers;

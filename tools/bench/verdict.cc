@@ -108,6 +108,7 @@ Verdict interpret_reply(Transaction& transaction, const Reply& reply, bool may_h
       [[fallthrough]];
     case Outcome::conflict:
     case Outcome::unavailable:
+    case Outcome::node_is_slow:
       // Programs that use READ COMMITTED have no retry loop for conflicts.
       if (reply.outcome == Outcome::conflict &&
           (transaction.type == TransactionType::locked_reroute ||

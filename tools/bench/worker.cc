@@ -147,8 +147,7 @@ void Worker::send_request(PooledConnection& connection, const Request& request) 
 
 void Worker::handle_reply(PooledConnection& connection, const Reply& reply) {
   pool_.record_reply(connection.node_index, reply.outcome, current_time_);
-  if (connection.transaction &&
-      advance_transaction(*connection.transaction, connection.node_index, reply)) {
+  if (connection.transaction && advance_transaction(*connection.transaction, connection, reply)) {
     send_request(connection, build_request(*connection.transaction));
     return;
   }
@@ -159,7 +158,7 @@ void Worker::handle_reply(PooledConnection& connection, const Reply& reply) {
   if (reply.outcome == Outcome::connection_lost || (was_rolling_back && reply.is_in_transaction)) {
     ++statistics_.lost_connection_count;
     pool_.close_connection(connection);
-  } else if (has_changed_session) {
+  } else if (has_changed_session || reply.outcome == Outcome::node_is_slow) {
     pool_.close_connection(connection);
   } else if (reply.is_in_transaction) {
     send_request(connection, {Call{Statement::rollback}});
@@ -178,7 +177,7 @@ void Worker::update_statistics(const Transaction& transaction, const auto& updat
   }
 }
 
-bool Worker::advance_transaction(Transaction& transaction, std::size_t node_index,
+bool Worker::advance_transaction(Transaction& transaction, const PooledConnection& connection,
                                  const Reply& reply) {
   const bool may_have_expired =
       options_.retention_mode != RetentionMode::none &&
@@ -193,12 +192,14 @@ bool Worker::advance_transaction(Transaction& transaction, std::size_t node_inde
   }
   Verdict verdict = interpret_reply(transaction, reply, may_have_expired);
   if (!verdict.violation.empty()) {
-    ledger_.record_violation(options_.endpoints[node_index].name + ": " + verdict.violation);
+    ledger_.record_violation(options_.endpoints[connection.server_index].name + ": " +
+                             verdict.violation);
   }
   if (reply.outcome != Outcome::success) {
     update_statistics(transaction, [&](TransactionStatistics& statistics) {
       statistics.abort_count += reply.outcome == Outcome::conflict ? 1 : 0;
-      statistics.refusal_count += reply.outcome == Outcome::unavailable ? 1 : 0;
+      statistics.refusal_count +=
+          reply.outcome == Outcome::unavailable || reply.outcome == Outcome::node_is_slow ? 1 : 0;
       statistics.unknown_count +=
           reply.outcome == Outcome::unknown || reply.outcome == Outcome::connection_lost ? 1 : 0;
     });
@@ -215,7 +216,8 @@ bool Worker::advance_transaction(Transaction& transaction, std::size_t node_inde
     case NextAction::complete_with_write:
       ledger_.record_write(worker_index_, transaction, true);
       if (reply.outcome == Outcome::success && is_counted_write(transaction.type)) {
-        timelines_[node_index].record_commit(current_time_ - schedule_.measurement_start);
+        timelines_[connection.node_index].record_commit(current_time_ -
+                                                        schedule_.measurement_start);
       }
       if (transaction.type == TransactionType::scan || transaction.backlog) {
         generator_->offer_for_resend(transaction);

@@ -35,7 +35,8 @@ class Worker {
   void send_request(PooledConnection& connection, const Request& request);
   void handle_reply(PooledConnection& connection, const Reply& reply);
   // Returns true if the transaction continues on the same connection.
-  bool advance_transaction(Transaction& transaction, std::size_t node_index, const Reply& reply);
+  bool advance_transaction(Transaction& transaction, const PooledConnection& connection,
+                           const Reply& reply);
   void fail_transaction(const Transaction& transaction, const std::string& reason);
   void close_timed_out_connections();
   // Applies `update` to the statistics that cover `transaction`.

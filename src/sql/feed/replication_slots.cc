@@ -126,9 +126,9 @@ void AcquiredSlot::create_slot(ReplicationSlot slot) {
       } else if (other.name == slot.name) {
         throw_sql_error(SqlState::duplicate_object, "replication slot \"{}\" already exists",
                         slot.name);
-      } else if (++slot_count >= max_slot_count) {
+      } else if (++slot_count >= max_replication_slot_count) {
         throw_sql_error(SqlState::configuration_limit_exceeded,
-                        "all {} replication slots are in use", max_slot_count);
+                        "all {} replication slots are in use", max_replication_slot_count);
       }
     }
     transaction.put(key_, encode(slot));

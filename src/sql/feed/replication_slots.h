@@ -10,7 +10,7 @@
 
 namespace quorate::sql {
 
-inline constexpr std::size_t max_slot_count = 256;
+inline constexpr std::size_t max_replication_slot_count = 256;
 // The other one is pgoutput.
 inline constexpr std::string_view test_decoding_plugin = "test_decoding";
 

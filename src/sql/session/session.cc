@@ -7,9 +7,11 @@
 #include "runtime/fiber.h"
 #include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
+#include "sql/session/notifications/session_listener.h"
 #include "sql/session/portals/bind_parameters.h"
 #include "sql/session/portals/cursor_commands.h"
 #include "sql/session/prepared/statement_types.h"
+#include "sql/session/replication/feed_session.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/statements/simple_query.h"
@@ -436,6 +438,15 @@ void Session::abandon_statement(Duration grace_period) {
 
 bool Session::is_in_transaction() const {
   return state_->transaction.is_active();
+}
+
+bool Session::is_bound_to_node() const {
+  SessionState& session = *state_;
+  return is_in_transaction() || session.transaction.get_locks().has_advisory_locks() ||
+         session.environment.has_temporary_schema() ||
+         !session.portals.get_named_portals().empty() ||
+         (session.listener && !session.listener->get_channels().empty()) ||
+         (session.feed && (session.feed->is_replication || !session.feed->temporary_slots.empty()));
 }
 
 IdleTimeout Session::get_idle_timeout() const {

@@ -142,6 +142,9 @@ class Session {
   void abandon_statement(Duration grace_period);
   // True inside a block, and between the messages of an implicit transaction.
   [[nodiscard]] bool is_in_transaction() const;
+  // True if a new connection could not continue its work: it has a transaction, a session lock, a
+  // temporary schema or slot, a held cursor or a LISTEN, or is a replication connection.
+  [[nodiscard]] bool is_bound_to_node() const;
   [[nodiscard]] IdleTimeout get_idle_timeout() const;
   [[nodiscard]] CancellationKey get_cancellation_key() const;
 

@@ -1,0 +1,57 @@
+# A slow node sends its clients away
+
+## Problem
+
+At full size, two hosts lost half of their processor time for minutes. They stayed `synced`, their clients queued for 10 s, and 1.3% of all writes
+timed out, while their neighbours had three idle cores. With two of five local nodes paused for 60% of the time, the p99 was 243 ms, against 47 with both dead.
+
+Closing a session is an error that an application sees. So a wrong degradation costs more than a missed one, and most rules below prevent one.
+
+## When a node is slow
+
+`server/degradation_policy.cc` is a pure function of one sample per node and second.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which wait | The 95th percentile of the [wait for a SQL thread](request-wait.md), or of a commit's `apply` stage. One node's 5% are the cluster's slowest 1% | The whole wait: a report or a lock raises it, and follows its client. The `ordering` stage: a remote site would always be slow. The mean: it hides a pause of 100 ms each second |
+| Slow, or only busy | Not slow if a SQL thread computed for 75% of the time. The slow hosts' threads ran for under half of it | The waits alone: `pgbench` on the first host of a list would be closed, and then overload each node in turn |
+| Idle peers | A peer proves that it is faster with half as many requests, or with a timer that is a quarter as late | Any short wait: on a shared, loaded machine the scheduler favours the idle nodes. The timer alone: it misses a host where other programs take the processors, for the same reason |
+| Who decides | Each node, if peers with room are by themselves a majority. So only a minority degrades, and a node that hears a minority never does | A decision in the log: it needs an entry type, and gives the role to a sequencer that may be the slow node |
+| For how long | 4 of 6 samples. One long pause is one sample | Consecutive samples: they miss intermittent pauses |
+| Recovery without clients | The lateness of a 25 ms timer, with the ticks that a pause has suppressed. 15 healthy seconds, doubled by each relapse | Keeping some clients as a probe: their requests would be the tail |
+| The return | A limited rate of logins for 10 s, while the health checks still fail | Refusing a share behind a passing check: one refusal stops PgBouncer |
+| The exchange | One direct message a second, from cluster version 6 on | The heartbeat: the logins below need a message anyway |
+
+Nodes decide on reports that are up to a second old, so too many can degrade at once. They then find no faster majority, serve again after four samples, and wait before another attempt.
+`DegradationClusterTest` checks that bound on 300 random histories of 1 to 7 nodes.
+
+## Which clients have another node
+
+The first design admitted any address that returned soon after a refusal. A pool with a host list does exactly that with its second connection, so no pool would have moved.
+And a pool without one would have lost all its sessions in the 15 s in which PgBouncer opens none.
+
+The node cannot tell the two apart, but its peers can. While one is degraded, they send it a hash of each login's address, role, database and program every 25 ms (`pgwire/client_shedder.cc`).
+
+- A client loses one session a second until a peer reports its login, and none while a refusal is unanswered. After a report, the node's whole rate applies.
+- Each reported login answers the oldest refusal. One that is still unanswered after 1 s admits the next login, and that session is never closed.
+- A login that arrives within that second waits for the report, so an immediate retry succeeds.
+- Only the leading letters of `application_name` count. A name with a process ID would never be seen to return.
+
+A session is closed when its next request arrives, not while it is idle. The error is then the answer to a request that certainly did not run, and an idle session costs nothing.
+psycopg 3.1.7 reports that error without its SQLSTATE, because it reads the end of the stream first.
+
+## The benchmark's clients
+
+They opened 12 connections at a time for each node, which by arithmetic moves 2,040 clients in 25 s. Real clients are independent, so it is now 128.
+The pool's polling of a refusing node would also have looked like a client without another node. A refused login now continues down a host list.
+
+## Logins
+
+Without TLS, a login costs the server 0.30 to 0.35 ms (4,800 logins, two runs, a load average of 70): 0.17 to 0.21 on a SQL thread, 0.03 to accept, and 0.10 to 0.11 for its two barriers, which concurrent logins share.
+System calls are 61% of that, and no function of ours has 2% by itself. So the rest of a login's millisecond is the TLS handshake, and nothing else was worth changing.
+
+Both [barriers](unlogged-barriers.md#logins) stay. They delay a login, but do not limit the rate of independent clients. Without the first, a lagging node refuses a new password; without the second, it accepts a revoked one.
+
+## Not covered
+
+A slow link, and a disk whose reads are slow, raise neither wait until the node lags. The storage does not time its reads, and a request's total time on disk depends on its query.

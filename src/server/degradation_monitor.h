@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "pgwire/sql_server.h"
+#include "replication/replica.h"
+#include "server/configuration.h"
+#include "server/degradation_policy.h"
+#include "server/drain_controller.h"
+
+namespace quorate {
+
+// Each node sends it to its peers, from cluster version 6 on.
+struct ServiceReport {
+  ServiceSample sample;
+  // It is synced, and neither drained nor degraded.
+  bool is_serving = false;
+  bool is_degraded = false;
+  // Those since the last report. Only for a degraded peer.
+  std::vector<pgwire::ClientKey> logins;
+
+  void serialize(auto& archive) { archive(sample, is_serving, is_degraded, logins); }
+};
+
+// Measures the node's waits, exchanges them with its peers, and applies the decisions of
+// degradation_policy.h to the SQL server. Thread-safe.
+class DegradationMonitor {
+ public:
+  // All of these must outlive stop_thread().
+  struct Dependencies {
+    Replica& replica;
+    SqlServer& sql_server;
+    const DrainController& drain_controller;
+    std::function<ReloadableSettings()> get_settings;
+    std::function<void(NodeId, const ServiceReport&)> send_report;
+    NodeId local_node;
+  };
+
+  explicit DegradationMonitor(Dependencies dependencies);
+
+  void handle_report(NodeId sender, ServiceReport report);
+  [[nodiscard]] bool is_degraded() const { return is_degraded_; }
+  void stop_thread() { thread_ = {}; }
+
+ private:
+  // Totals since the start.
+  struct Counters {
+    MonotonicTime time;
+    StageHistogram queue_waits;
+    StageHistogram apply_waits;
+    StageHistogram timer_delays;
+    std::vector<Duration> processor_times;
+  };
+  struct Peer {
+    ServiceReport report;
+    MonotonicTime arrival_time;
+  };
+
+  void handle_tick();
+  void measure_interval(const ReplicaStatus& status, MonotonicTime current_time);
+  void update_phase(const ReplicaStatus& status, MonotonicTime current_time);
+  void update_shedder(MonotonicTime current_time);
+  void send_reports(bool has_new_sample);
+  [[nodiscard]] bool can_serve() const;
+
+  const Dependencies node_;
+  std::atomic<bool> is_degraded_ = false;
+  std::mutex peers_mutex_;
+  // The configured nodes other than this one.
+  std::map<NodeId, Peer> peers_;
+
+  // Confined to thread_.
+  MonotonicTime last_tick_time_ = SystemClock().get_monotonic_time();
+  StageHistogram timer_delays_;
+  Counters counters_{.time = last_tick_time_};
+  ServiceSample sample_;
+  DegradationState state_;
+  // Until then, a degraded node only fails its health checks.
+  MonotonicTime shedding_start_time_;
+  std::jthread thread_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,145 @@
+#include "server/degradation_policy.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace quorate {
+namespace {
+
+// Shorter waits cost less than a new login and a longer path.
+constexpr Duration min_slow_wait = std::chrono::milliseconds(25);
+constexpr Duration min_slow_timer_delay = std::chrono::milliseconds(10);
+// A slow node waits this many times as long as a peer with room.
+constexpr int slow_ratio = 4;
+constexpr std::uint64_t min_active_session_count = 20;
+// From here on, the clients' own work explains the waits, and would follow them to any node.
+constexpr std::uint32_t busy_percent = 75;
+constexpr int slow_interval_penalty = 4;
+
+Duration get_wait(const ServiceSample& sample) {
+  return std::max(sample.request_wait, sample.timer_delay);
+}
+
+// Whether the matching peers alone are a majority of all nodes.
+bool has_majority(const ClusterSample& sample, const auto& is_match) {
+  return 2 * static_cast<std::size_t>(std::ranges::count_if(sample.serving_peers, is_match)) >
+         sample.node_count;
+}
+
+bool is_slow(const ClusterSample& sample) {
+  const ServiceSample& local = sample.local;
+  const auto has_room = [&local](const ServiceSample& peer) {
+    return slow_ratio * get_wait(peer) <= local.request_wait &&
+           peer.utilization_percent < busy_percent &&
+           peer.free_session_count >= local.active_session_count;
+  };
+  // A peer's short wait proves nothing if it has far less to do, but every node has the same timer.
+  const auto is_faster = [&](const ServiceSample& peer) {
+    return has_room(peer) &&
+           (2 * peer.request_count >= local.request_count ||
+            local.timer_delay >= std::max(min_slow_timer_delay, slow_ratio * peer.timer_delay));
+  };
+  return local.request_wait >= min_slow_wait && local.utilization_percent < busy_percent &&
+         local.active_session_count >= min_active_session_count && has_majority(sample, has_room) &&
+         std::ranges::any_of(sample.serving_peers, is_faster);
+}
+
+// The thresholds are half of those of is_slow().
+bool is_healthy(const ClusterSample& sample) {
+  const auto is_worse = [&sample](Duration ServiceSample::* member, Duration min_slow_value) {
+    return sample.local.*member >= min_slow_value / 2 &&
+           has_majority(sample, [&](const ServiceSample& peer) {
+             return slow_ratio / 2 * peer.*member <= sample.local.*member;
+           });
+  };
+  return !is_worse(&ServiceSample::request_wait, min_slow_wait) &&
+         !is_worse(&ServiceSample::timer_delay, min_slow_timer_delay);
+}
+
+// Returns whether the condition has held often enough.
+bool record_evidence(DegradationState::History& history, bool is_true) {
+  history <<= 1;
+  history[0] = is_true;
+  return history.count() >= DegradationState::min_evidence_count;
+}
+
+DegradationState enter_phase(DegradationState state, ServicePhase phase) {
+  if (phase == ServicePhase::degraded) {
+    state.required_recovery_score = state.interval_count < DegradationState::relapse_interval_count
+                                        ? std::min(2 * state.required_recovery_score,
+                                                   DegradationState::max_recovery_interval_count)
+                                        : DegradationState::min_recovery_interval_count;
+  }
+  if (phase != ServicePhase::returning) {
+    state.slow_history.reset();
+    state.shortage_history.reset();
+  }
+  state.phase = phase;
+  state.interval_count = 0;
+  state.recovery_score = 0;
+  return state;
+}
+
+}  // namespace
+
+DegradationState advance_degradation(DegradationState state, const ClusterSample& sample) {
+  state.interval_count =
+      std::min(state.interval_count + 1, DegradationState::relapse_interval_count);
+  if (state.phase != ServicePhase::serving) {
+    const bool has_faster_majority = has_majority(sample, [&state](const ServiceSample& peer) {
+      return get_wait(peer) < state.slow_request_wait;
+    });
+    if (record_evidence(state.shortage_history, !has_faster_majority || !sample.may_degrade)) {
+      state.holdoff_interval_count = state.required_recovery_score;
+      return enter_phase(state, ServicePhase::serving);
+    }
+  }
+  if (state.holdoff_interval_count > 0) {
+    --state.holdoff_interval_count;
+    return state;
+  }
+  if (state.phase == ServicePhase::degraded) {
+    state.recovery_score =
+        std::max(state.recovery_score + (is_healthy(sample) ? 1 : -slow_interval_penalty), 0);
+    return state.recovery_score >= state.required_recovery_score
+               ? enter_phase(state, ServicePhase::returning)
+               : state;
+  }
+  if (state.phase == ServicePhase::serving && state.slow_history.none()) {
+    state.slow_request_wait = Duration::zero();
+    state.slow_session_count = 0;
+  }
+  const bool is_interval_slow = sample.may_degrade && is_slow(sample);
+  if (is_interval_slow) {
+    state.slow_request_wait = std::max(state.slow_request_wait, sample.local.request_wait);
+    state.slow_session_count =
+        std::max(state.slow_session_count, sample.local.active_session_count);
+  }
+  if (record_evidence(state.slow_history, is_interval_slow)) {
+    return enter_phase(state, ServicePhase::degraded);
+  }
+  return state.phase == ServicePhase::returning &&
+                 state.interval_count >= DegradationState::return_interval_count &&
+                 !is_interval_slow
+             ? enter_phase(state, ServicePhase::serving)
+             : state;
+}
+
+Duration estimate_tail(const StageHistogram& current, const StageHistogram& previous) {
+  constexpr auto& bounds = StageHistogram::bucket_microseconds;
+  auto counts = current.counts;
+  std::ranges::transform(counts, previous.counts, counts.begin(), std::minus());
+  double rank = 0.95 * static_cast<double>(std::reduce(counts.begin(), counts.end()));
+  for (std::size_t index = 0; index < bounds.size(); ++index) {
+    const auto count = static_cast<double>(counts[index]);
+    if (rank <= count) {
+      const int lower_bound = index == 0 ? 0 : bounds[index - 1];
+      return Duration(lower_bound + static_cast<std::int64_t>((bounds[index] - lower_bound) * rank /
+                                                              std::max(count, 1.0)));
+    }
+    rank -= count;
+  }
+  return Duration(bounds.back());
+}
+
+}  // namespace quorate
