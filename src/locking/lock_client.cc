@@ -43,7 +43,10 @@ void LockClient::submit_acquisition(const LockAcquisition& acquisition) {
   submit_command(acquisition, [this, id = acquisition.request.id](bool is_applied) {
     if (!is_applied) {
       const std::scoped_lock lock(mutex_);
-      update_copy({id, LockState::lost});
+      if (const QueuedLock* known = table_copy_.find_lock(id);
+          known != nullptr && !known->request.boot) {
+        update_copy({id, LockState::lost});
+      }
       abandon_request(id.number);
     }
   });
@@ -96,8 +99,10 @@ bool LockClient::handle_marker(std::string_view payload) {
   std::vector<LockAcquisition> acquisitions;
   {
     const std::scoped_lock lock(mutex_);
+    releases_.set_position(releases_.get_position() + 1);
     if (report.is_complete) {
       table_copy_ = {};
+      is_copy_complete_ = true;
       releases_.record_unknown_releases();
       for (auto& [number, own] : requests_) {
         own.is_relisted = own.ticket->state != LockState::submitted;
@@ -105,17 +110,9 @@ bool LockClient::handle_marker(std::string_view payload) {
     }
     for (const LockEvent& event : report.events) {
       update_copy(event);
-      if (event.id.client != client_id_) {
-        continue;
-      }
-      const auto own = requests_.find(event.id.number);
-      if (event.request && own == requests_.end()) {
+      if (event.id.client == client_id_ && !handle_own_event(event) && event.request) {
         orphan_numbers.emplace(event.id.number, event.request->owner_number);
-      } else if (event.request && own->second.ticket->state == LockState::submitted &&
-                 own->second.acquisition.policy == LockWaitPolicy::skip_locked) {
-        own->second.ticket->selected_intervals = event.request->intervals;
       }
-      set_state(event.id.number, event.state);
     }
     if (report.is_complete) {
       acquisitions = reconcile_requests();
@@ -128,6 +125,59 @@ bool LockClient::handle_marker(std::string_view payload) {
     submit_acquisition(acquisition);
   }
   return true;
+}
+
+bool LockClient::handle_own_event(const LockEvent& event) {
+  const auto entry = requests_.find(event.id.number);
+  if (entry == requests_.end()) {
+    return false;
+  }
+  OwnRequest& own = entry->second;
+  LockTicket& ticket = *own.ticket;
+  // The origin submits a request again if its entry has ended with its epoch.
+  if (std::exchange(own.awaits_report, false) &&
+      (!event.request || event.request->epoch != ticket.epoch)) {
+    abandon_request(event.id.number);
+    return false;
+  }
+  if (event.request && ticket.state < LockState::granted) {
+    ticket.epoch = event.request->epoch;
+    if (own.acquisition.policy == LockWaitPolicy::skip_locked) {
+      ticket.selected_intervals = event.request->intervals;
+    }
+  }
+  set_state(event.id.number, event.state);
+  return true;
+}
+
+void LockClient::handle_grant_notice(const GrantNotice& notice) {
+  const std::scoped_lock lock(mutex_);
+  for (const LockId id : notice.ids) {
+    const auto entry = id.client == client_id_ ? requests_.find(id.number) : requests_.end();
+    if (entry != requests_.end() && entry->second.ticket->state == LockState::submitted) {
+      OwnRequest& own = entry->second;
+      own.awaits_report = true;
+      own.ticket->epoch = notice.epoch;
+      own.ticket->is_early = true;
+      set_state(id.number, LockState::granted);
+    }
+  }
+}
+
+void LockClient::handle_log_gap() {
+  const std::scoped_lock lock(mutex_);
+  is_copy_complete_ = false;
+}
+
+std::vector<QueuedLock> LockClient::list_logged_locks() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<QueuedLock> locks;
+  for (const QueuedLock* queued : table_copy_.list_locks_by_rank()) {
+    if (is_copy_complete_ && queued->request.boot) {
+      locks.push_back(*queued);
+    }
+  }
+  return locks;
 }
 
 void LockClient::update_copy(const LockEvent& event) {
@@ -171,12 +221,12 @@ void LockClient::abandon_request(std::uint64_t number) {
   }
 }
 
-// A request that is still `submitted` is ordered after the report, or its submission fails.
+// A request that no report has listed is ordered after the report, or its submission fails.
 std::vector<LockAcquisition> LockClient::reconcile_requests() {
   std::vector<LockAcquisition> acquisitions;
   for (auto next = requests_.begin(); next != requests_.end();) {
     const auto& [number, own] = *next++;
-    if (table_copy_.find_lock({client_id_, number}) != nullptr) {
+    if (own.awaits_report || table_copy_.find_lock({client_id_, number}) != nullptr) {
       continue;
     }
     if (own.ticket->state == LockState::waiting) {

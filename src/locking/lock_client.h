@@ -21,14 +21,24 @@ namespace quorate {
 // A request as its owner sees it.
 struct LockTicket {
   std::uint64_t number = 0;
-  // `granted` implies that this node has applied the commits of all earlier holders.
+  // `granted` implies that this node has applied the commits of all earlier holders, and unless
+  // is_early, every commit that was acknowledged before the request.
   std::atomic<LockState> state = LockState::submitted;
   // It has queued behind another request.
   std::atomic<bool> has_waited = false;
+  // A GrantNotice has granted it.
+  std::atomic<bool> is_early = false;
   // Its owner has begun to wait for the decision.
   mutable std::atomic<bool> is_awaited = false;
   // For LockWaitPolicy::skip_locked, once granted.
   std::vector<KeyInterval> selected_intervals;
+  // See LockRequest::epoch. Constant from the grant on.
+  Epoch epoch;
+
+  // For LockClaim::require_grant(). Zero until the request is decided.
+  [[nodiscard]] Epoch get_grant_epoch() const {
+    return state >= LockState::granted ? epoch : Epoch();
+  }
 };
 
 // One node's side of the locks: it submits requests, follows them through changes of sequencer, and
@@ -58,6 +68,13 @@ class LockClient {
 
   // Call with every applied marker. Returns false if it is another module's.
   bool handle_marker(std::string_view payload);
+  // Ignores the requests that a report has listed.
+  void handle_grant_notice(const GrantNotice& notice);
+  // Call before a checkpoint replaces entries of the log.
+  void handle_log_gap();
+  // The sequencer's table as of the applied log, as LockQueues::list_locks_by_rank() orders it.
+  // Empty unless this node has applied a complete report and every entry since.
+  [[nodiscard]] std::vector<QueuedLock> list_logged_locks() const;
   // Call when the node becomes synced: it may have missed reports, and its releases may be lost.
   void request_listing();
   // Call when the node leaves the primary component. Every request is lost.
@@ -97,6 +114,8 @@ class LockClient {
     StateCallback callback;
     // A complete report has followed its entry into the table.
     bool is_relisted = false;
+    // It has an early grant, and no report has listed it yet.
+    bool awaits_report = false;
   };
   // The owner_number of each request, by the request's number.
   using OwnerNumbers = std::map<std::uint64_t, std::uint64_t>;
@@ -107,6 +126,8 @@ class LockClient {
   void submit_release(OwnerNumbers releases);
 
   // These require mutex_.
+  // Returns false if this node does not want the event's request, or no longer.
+  bool handle_own_event(const LockEvent& event);
   void update_copy(const LockEvent& event);
   void set_state(std::uint64_t number, LockState state);
   // Ends the request as `lost`, although the sequencer's table may still contain it.
@@ -124,7 +145,9 @@ class LockClient {
   // Requests that were abandoned, or whose release has failed, until a release is applied. Their
   // release precedes each new request of their owner, which could otherwise deadlock through them.
   OwnerNumbers due_releases_;
+  // A request without a boot is one of this node's, and no report has listed it yet.
   LockQueues table_copy_;
+  bool is_copy_complete_ = false;
   ReleaseHistory releases_;
 };
 

@@ -2,15 +2,28 @@
 
 #include <algorithm>
 
+#include "certification/write_set.h"
 #include "common/codec.h"
 
 namespace quorate {
 namespace {
 
-// Both differ from every format version with which a read-set starts.
+// These differ from every format version with which a read-set starts.
 constexpr char claim_tag = 'L';
 constexpr char extended_claim_tag = 'M';
+constexpr char named_claim_tag = 'N';
 constexpr std::uint8_t stored_lock_format_version = 1;
+
+// Each tag adds fields to those of the previous one.
+void transfer_claim(auto& archive, char tag, auto& claim) {
+  archive(claim);
+  if (tag >= extended_claim_tag) {
+    archive(claim.staged_keys, claim.referenced_rows);
+  }
+  if (tag >= named_claim_tag) {
+    archive(claim.required_epochs);
+  }
+}
 
 void validate_request(const LockRequest& request) {
   if (request.kind > LockKind::shared_retry || request.mode > LockMode::access_exclusive) {
@@ -36,23 +49,40 @@ void validate_request(const LockRequest& request) {
 }  // namespace
 
 void attach_lock_claim(std::string& read_set, const LockClaim& claim) {
-  const bool is_extended = claim.staged_keys || !claim.referenced_rows.empty();
-  read_set.insert(
-      0, is_extended ? extended_claim_tag + encode(claim, claim.staged_keys, claim.referenced_rows)
-                     : claim_tag + encode(claim));
+  const char tag = !claim.required_epochs.empty()                        ? named_claim_tag
+                   : claim.staged_keys || !claim.referenced_rows.empty() ? extended_claim_tag
+                                                                         : claim_tag;
+  std::string encoded(1, tag);
+  Encoder encoder(encoded);
+  transfer_claim(encoder, tag, claim);
+  read_set.insert(0, encoded);
 }
 
 LockClaim detach_lock_claim(std::string_view& read_set) {
   LockClaim claim;
-  if (read_set.starts_with(claim_tag) || read_set.starts_with(extended_claim_tag)) {
+  if (!read_set.empty() && read_set.front() >= claim_tag && read_set.front() <= named_claim_tag) {
     Decoder decoder(read_set.substr(1));
-    decoder(claim);
-    if (read_set.starts_with(extended_claim_tag)) {
-      decoder(claim.staged_keys, claim.referenced_rows);
-    }
+    transfer_claim(decoder, read_set.front(), claim);
     read_set = decoder.get_remaining();
   }
   return claim;
+}
+
+std::optional<std::string_view> find_reference(
+    const LockClaim& claim, std::string_view read_set,
+    absl::FunctionRef<bool(std::string_view)> is_selected) {
+  if (const auto key = std::ranges::find_if(claim.referenced_rows, is_selected);
+      key != claim.referenced_rows.end()) {
+    return *key;
+  }
+  Decoder reads(read_set);
+  for (decode_read_set_header(reads); !reads.is_at_end();) {
+    if (const CertifiedRead read = decode_read(reads);
+        read.kind == ReadKind::existence && is_selected(read.key)) {
+      return read.key;
+    }
+  }
+  return std::nullopt;
 }
 
 LockCommand decode_lock_command(std::string_view payload) {
@@ -73,13 +103,37 @@ LockCommand decode_lock_command(std::string_view payload) {
   return command;
 }
 
-LockReport decode_lock_report(std::string_view payload) {
-  auto report = decode<LockReport>(payload.substr(lock_report_prefix.size()));
-  for (const LockEvent& event : report.events) {
-    if (event.request) {
-      validate_request(*event.request);
+std::string encode_lock_report(const LockReport& report) {
+  std::string payload(lock_report_prefix);
+  Encoder encoder(payload);
+  encoder(report);
+  // A report without any epoch has the format of cluster version 5.
+  if (std::ranges::any_of(report.events, [](const LockEvent& event) {
+        return event.request && event.request->epoch;
+      })) {
+    for (const LockEvent& event : report.events) {
+      if (event.request) {
+        encoder(event.request->epoch);
+      }
     }
   }
+  return payload;
+}
+
+LockReport decode_lock_report(std::string_view payload) {
+  Decoder decoder(payload.substr(lock_report_prefix.size()));
+  LockReport report;
+  decoder(report);
+  const bool has_epochs = !decoder.is_at_end();
+  for (LockEvent& event : report.events) {
+    if (event.request) {
+      validate_request(*event.request);
+      if (has_epochs) {
+        decoder(event.request->epoch);
+      }
+    }
+  }
+  decoder.require_end();
   return report;
 }
 

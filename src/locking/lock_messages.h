@@ -10,6 +10,8 @@
 #include <variant>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "locking/lock_request.h"
 
 namespace quorate {
@@ -30,8 +32,14 @@ struct LockAcquisition {
   std::uint32_t group_size = 1;
   std::uint32_t max_group_count = 0;
   SequenceNumber snapshot;
+  // From cluster version 6: what the requesting statement has read, as in a WriteSet. Unless it is
+  // empty, the sequencer may send a GrantNotice.
+  std::string read_set;
 
-  void serialize(auto& archive) { archive(request, policy, group_size, max_group_count, snapshot); }
+  void serialize(auto& archive) {
+    archive(request, policy, group_size, max_group_count, snapshot);
+    serialize_trailing_tagged_fields(archive, tag_field<1>(read_set));
+  }
 };
 
 // Also withdraws waiting requests.
@@ -57,6 +65,15 @@ struct LockReport {
   void serialize(auto& archive) { archive(is_complete, events); }
 };
 
+// From the sequencer to an origin, from cluster version 6: grants that EarlyGrantPolicy has
+// admitted. Their reports are not stable yet, and a change of the sequencer can remove them.
+struct GrantNotice {
+  Epoch epoch;
+  std::vector<LockId> ids;
+
+  void serialize(auto& archive) { archive(epoch, ids); }
+};
+
 // Narrows the check of a staged commit, whose blocks span keys that it does not write. Any commit
 // with too many references to list has one too.
 struct StagedKeys {
@@ -79,7 +96,17 @@ struct LockClaim {
   std::optional<StagedKeys> staged_keys;
   // Rows that are held against locks like a foreign key's references, but not certified.
   std::vector<std::string> referenced_rows;
+  // From cluster version 6, and encoded likewise: for a prefix of required_numbers, the
+  // LockRequest::epoch of the grant that the commit relies on. Zero accepts any grant.
+  std::vector<Epoch> required_epochs;
 
+  void require_grant(std::uint64_t number, Epoch epoch) {
+    if (epoch) {
+      required_epochs.resize(required_numbers.size());
+      required_epochs.push_back(epoch);
+    }
+    required_numbers.push_back(number);
+  }
   void serialize(auto& archive) { archive(owner, required_numbers, released_numbers); }
 };
 
@@ -87,8 +114,16 @@ void attach_lock_claim(std::string& read_set, const LockClaim& claim);
 // Removes the claim from `read_set`; without one, the result is empty. Throws DecodeError.
 [[nodiscard]] LockClaim detach_lock_claim(std::string_view& read_set);
 
+// The first selected key that a commit references, as FOR KEY SHARE would, apart from those in
+// claim.staged_keys. `read_set` is without the claim. Throws DecodeError.
+[[nodiscard]] std::optional<std::string_view> find_reference(
+    const LockClaim& claim, std::string_view read_set,
+    absl::FunctionRef<bool(std::string_view)> is_selected);
+
 // Precondition: `payload` starts with lock_command_prefix. Throws DecodeError.
 [[nodiscard]] LockCommand decode_lock_command(std::string_view payload);
+// Returns a marker's payload.
+[[nodiscard]] std::string encode_lock_report(const LockReport& report);
 // Precondition: `payload` starts with lock_report_prefix. Throws DecodeError.
 [[nodiscard]] LockReport decode_lock_report(std::string_view payload);
 

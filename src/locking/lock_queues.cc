@@ -212,6 +212,18 @@ const QueuedLock* LockQueues::find_lock(LockId id) const {
   return found == locks_.end() ? nullptr : &found->second;
 }
 
+std::vector<const QueuedLock*> LockQueues::list_locks_by_rank() const {
+  std::vector<const QueuedLock*> locks;
+  locks.reserve(locks_.size());
+  for (const auto& [id, lock] : locks_) {
+    locks.push_back(&lock);
+  }
+  std::ranges::sort(locks, {}, [](const QueuedLock* lock) {
+    return QueuePosition(lock->rank, lock->arrival_index);
+  });
+  return locks;
+}
+
 std::vector<const QueuedLock*> LockQueues::list_locks_of(LockId owner) const {
   std::vector<const QueuedLock*> locks;
   for (auto entry = locks_by_owner_.lower_bound({owner, {}});

@@ -48,6 +48,8 @@ class LockQueues {
 
   [[nodiscard]] const QueuedLock* find_lock(LockId id) const;
   [[nodiscard]] const std::map<LockId, QueuedLock>& get_locks() const { return locks_; }
+  // The granted requests first, and then the waiting ones in the order of their queues.
+  [[nodiscard]] std::vector<const QueuedLock*> list_locks_by_rank() const;
   [[nodiscard]] std::vector<const QueuedLock*> list_locks_of(LockId owner) const;
   [[nodiscard]] bool is_waiting(LockId owner) const;
   [[nodiscard]] bool is_held_by(std::string_view key, LockId owner) const;

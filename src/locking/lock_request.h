@@ -15,9 +15,9 @@
 namespace quorate {
 
 enum class LockKind : std::uint8_t {
-  // A statement asked for it. Ends with its epoch.
+  // A statement asked for it.
   statement,
-  // The same, but stored in a row, so that it outlives its epoch.
+  // The same, but stored in a row, so that it outlives every copy of the table.
   advisory,
   // Protects the retry of a transaction that has lost. Expires, and gives way in a deadlock.
   retry,
@@ -63,6 +63,10 @@ struct LockRequest {
   // For the kinds of cluster version 4: one for each interval, of which `mode` is the strongest. If
   // it is empty, every interval has `mode`.
   std::vector<LockMode> interval_modes;
+  // The epoch in which it entered the table, which the sequencer assigns from cluster version 6,
+  // except to an advisory lock. An epoch grants a request at most once, so this and `id` name the
+  // grant. Only a LockReport encodes it.
+  Epoch epoch;
 
   [[nodiscard]] LockMode get_mode(std::size_t interval_index) const {
     return interval_modes.empty() ? mode : interval_modes[interval_index];
@@ -98,7 +102,7 @@ enum class LockState : std::uint8_t {
   unavailable,
   deadlocked,
   table_full,
-  // It has expired or given way, or has ended with its epoch or its node's membership.
+  // It has expired or given way, has ended with its node's membership, or a new sequencer lacks it.
   lost,
 };
 

@@ -47,8 +47,25 @@ LockService::LockService(const StoredLocks& stored_locks) {
   }
 }
 
+// The log can end between a change of the stored locks and its report. They are then more recent
+// than `locks`.
+void LockService::inherit_locks(std::vector<QueuedLock> locks) {
+  const LockQueues& queues = table_.get_queues();
+  for (QueuedLock& lock : locks) {
+    LockRequest& request = lock.request;
+    const bool is_superseded = queues.find_lock(request.id) != nullptr ||
+                               (lock.is_granted() && (request.kind == LockKind::advisory ||
+                                                      queues.is_blocked(request, front_rank)));
+    if (!is_superseded) {
+      unconfirmed_boots_.insert(request.boot);
+      table_.acquire_lock(std::move(request), /*may_wait=*/true);
+    }
+  }
+}
+
 void LockService::advance_clock(MonotonicTime current_time) {
   current_time_ = current_time;
+  early_grants_.advance_clock(current_time);
   while (!deadlines_.empty() && deadlines_.begin()->first <= current_time) {
     table_.remove_lock(deadlines_.extract(deadlines_.begin()).value().second, LockState::lost);
   }
@@ -85,7 +102,8 @@ void LockService::remove_locks_of_unavailable_nodes() {
     const auto previous = previous_start_times.find(boot);
     const MonotonicTime start_time = absence_start_times_[boot] =
         previous == previous_start_times.end() ? current_time_ : previous->second;
-    if (current_time_ - start_time >= (is_advisory ? advisory_absence_timeout : absence_timeout)) {
+    if ((unconfirmed_boots_.contains(boot) && !(is_advisory && lock.is_granted())) ||
+        current_time_ - start_time >= (is_advisory ? advisory_absence_timeout : absence_timeout)) {
       lost_ids.push_back(id);
     }
   }
@@ -129,7 +147,16 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
   const auto member = members_.find(boot);
   request.boot = boot;
   request.node_name = member == members_.end() ? "" : member->second;
+  request.epoch = request.kind == LockKind::advisory ? Epoch() : epoch_;
+  const LockId id = request.id;
+  const bool is_admitted = epoch_ && early_grants_.admit_request(acquisition, conflict_index);
   table_.acquire_lock(std::move(request), acquisition.policy != LockWaitPolicy::no_wait);
+  if (const QueuedLock* lock = is_admitted ? queues.find_lock(id) : nullptr;
+      lock != nullptr && lock->is_granted()) {
+    GrantNotice& notice = grant_notices_[boot];
+    notice.epoch = epoch_;
+    notice.ids.push_back(id);
+  }
 }
 
 void LockService::select_free_candidates(LockAcquisition& acquisition,
@@ -162,6 +189,10 @@ void LockService::select_free_candidates(LockAcquisition& acquisition,
 
 void LockService::release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers) {
   for (const std::uint64_t number : numbers) {
+    if (const QueuedLock* lock = table_.get_queues().find_lock({client, number});
+        lock != nullptr && lock->is_granted() && lock->request.is_explicit()) {
+      early_grants_.record_release(lock->request);
+    }
     table_.remove_lock({client, number}, LockState::released);
   }
 }
@@ -169,9 +200,11 @@ void LockService::release_locks(std::uint64_t client, std::span<const std::uint6
 Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_set,
                                   std::string_view mutations, const KeyIntervalSet& spans) const {
   const LockQueues& queues = table_.get_queues();
-  for (const std::uint64_t number : claim.required_numbers) {
-    const QueuedLock* lock = queues.find_lock({claim.owner.client, number});
-    if (lock == nullptr) {
+  for (std::size_t index = 0; index < claim.required_numbers.size(); ++index) {
+    const QueuedLock* lock = queues.find_lock({claim.owner.client, claim.required_numbers[index]});
+    const Epoch epoch =
+        index < claim.required_epochs.size() ? claim.required_epochs[index] : Epoch();
+    if (lock == nullptr || (epoch && epoch != lock->request.epoch)) {
       return {VerdictKind::conflict, std::string(lost_lock_key)};
     }
     if (!lock->is_granted()) {
@@ -207,18 +240,11 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
   const auto blocks_reference = [&claim](const LockRequest& holder) {
     return holder.get_owner() != claim.owner && holder.is_explicit();
   };
-  for (const std::string& key : claim.referenced_rows) {
-    if (queues.find_held_key({key, {}}, LockMode::row_share, blocks_reference)) {
-      return {VerdictKind::locked, key};
-    }
-  }
-  Decoder reads(read_set);
-  for (decode_read_set_header(reads); !reads.is_at_end();) {
-    if (const CertifiedRead read = decode_read(reads);
-        read.kind == ReadKind::existence &&
-        queues.find_held_key({read.key, {}}, LockMode::row_share, blocks_reference)) {
-      return {VerdictKind::locked, std::string(read.key)};
-    }
+  if (const auto key = find_reference(claim, read_set, [&](std::string_view parent_key) {
+        return queues.find_held_key({parent_key, {}}, LockMode::row_share, blocks_reference)
+            .has_value();
+      })) {
+    return {VerdictKind::locked, std::string(*key)};
   }
   return {};
 }
@@ -232,6 +258,7 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
     verdict = check_commit(claim, read_set, mutations, spans);
   }
   if (verdict.kind == VerdictKind::commit) {
+    early_grants_.record_commit(claim, read_set);
     release_locks(claim.owner.client, claim.released_numbers);
   }
   return verdict;
@@ -250,12 +277,13 @@ LockEffects LockService::take_effects() {
   if (report.is_complete) {
     std::erase_if(report.events,
                   [](const LockEvent& event) { return event.state <= LockState::granted; });
-    for (const auto& [id, lock] : queues.get_locks()) {
-      report.events.push_back(
-          {id, lock.is_granted() ? LockState::granted : LockState::waiting, lock.request});
+    for (const QueuedLock* lock : queues.list_locks_by_rank()) {
+      report.events.push_back({lock->request.id,
+                               lock->is_granted() ? LockState::granted : LockState::waiting,
+                               lock->request});
     }
   }
-  return {std::move(mutations), std::string(lock_report_prefix) + encode(report)};
+  return {std::move(mutations), encode_lock_report(report)};
 }
 
 std::string LockService::update_stored_locks(std::span<const LockEvent> events) {

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "certification/conflict_index.h"
+#include "locking/early_grants.h"
 #include "locking/lock_messages.h"
 #include "locking/lock_table.h"
 
@@ -41,7 +42,18 @@ class LockService {
 
   // Precondition: current_time never decreases.
   void advance_clock(MonotonicTime current_time);
-  void set_members(MemberNames members) { members_ = std::move(members); }
+  void set_members(MemberNames members) {
+    members_ = std::move(members);
+    next_membership_check_time_ = {};
+  }
+  // Takes LockClient::list_logged_locks() at the epoch's opening entry. Call it before the first
+  // command or commit.
+  void inherit_locks(std::vector<QueuedLock> locks);
+  // `boot` takes part in this epoch. Otherwise its inherited requests, except granted advisory
+  // ones, end as soon as it is no member, so that a failed sequencer's clients block nobody.
+  void record_promise(BootId boot) { unconfirmed_boots_.erase(boot); }
+  // Call once the cluster version is 6, with the epoch of this service. See LockRequest::epoch.
+  void set_epoch(Epoch epoch) { epoch_ = epoch; }
   // For a boot that left before this epoch. Call it before advance_clock().
   void set_absence_start_time(BootId boot, MonotonicTime time) {
     absence_start_times_[boot] = time;
@@ -50,6 +62,11 @@ class LockService {
   void set_lag_start_time(BootId member, MonotonicTime time) { lag_start_times_[member] = time; }
   // A member that lags can neither use its locks nor release them.
   void set_lagging(BootId member, bool is_lagging);
+  // Call before each command or commit, with the sequence number and the expiry clock of its entry.
+  // Otherwise take_grant_notices() is invalid.
+  void begin_entry(SequenceNumber sequence_number, WallTime expiry_clock) {
+    early_grants_.begin_entry(sequence_number, expiry_clock);
+  }
   // Throws DecodeError, without an effect.
   void execute_command(std::string_view payload, BootId boot, const ConflictIndex& conflict_index);
 
@@ -62,6 +79,10 @@ class LockService {
 
   [[nodiscard]] bool has_effects() const { return is_listing_due_ || table_.has_events(); }
   [[nodiscard]] LockEffects take_effects();
+  // By the origin's boot.
+  [[nodiscard]] std::map<BootId, GrantNotice> take_grant_notices() {
+    return std::exchange(grant_notices_, {});
+  }
 
  private:
   // The table's part of decide_commit().
@@ -78,6 +99,10 @@ class LockService {
   [[nodiscard]] std::string allocate_stored_key();
 
   LockTable table_;
+  // Zero before cluster version 6.
+  Epoch epoch_;
+  EarlyGrantPolicy early_grants_;
+  std::map<BootId, GrantNotice> grant_notices_;
   bool is_listing_due_ = true;
   MonotonicTime current_time_;
   // May name requests that have ended.
@@ -88,6 +113,8 @@ class LockService {
   // For each boot that has locks and is no member.
   std::map<BootId, MonotonicTime> absence_start_times_;
   std::map<BootId, MonotonicTime> lag_start_times_;
+  // Those of the inherited requests, until record_promise().
+  std::set<BootId> unconfirmed_boots_;
 
   std::map<LockId, std::string> stored_keys_;
   // Keys are reused, so that the next sequencer's scan passes few removed rows.

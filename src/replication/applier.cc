@@ -15,11 +15,12 @@ constexpr int max_task_count = 2;
 }  // namespace
 
 Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
-                 MarkerHandler handle_marker)
+                 MarkerHandler handle_marker, absl::AnyInvocable<void()> handle_log_gap)
     : parts_(dependencies),
       origin_(origin),
       tracer_(tracer),
       handle_marker_(std::move(handle_marker)),
+      handle_log_gap_(std::move(handle_log_gap)),
       state_(parts_.storage.get_applied_state()),
       view_(decode_applied_view(state_)) {
   const LogPosition base_position = parts_.group.get_log().get_base_position();
@@ -167,7 +168,13 @@ void Applier::start_installation() {
   installed_sequence_number_ = installation.position.sequence_number;
   Storage& storage = parts_.storage;
   parts_.thread.run_async(
-      parts_.apply_executor, [&storage] { return storage.install_staged_checkpoint(); },
+      parts_.apply_executor,
+      [this, &storage] {
+        if (handle_log_gap_) {
+          handle_log_gap_();
+        }
+        return storage.install_staged_checkpoint();
+      },
       [this, &storage, callback = std::move(installation.callback)](absl::Status status) mutable {
         --task_count_;
         if (status.ok()) {

@@ -38,7 +38,7 @@ class Applier {
   };
 
   Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
-          MarkerHandler handle_marker);
+          MarkerHandler handle_marker, absl::AnyInvocable<void()> handle_log_gap);
 
   void apply_stable_batches();
   // Replaces the storage with the staged checkpoint, which is at `position`, unless the log has
@@ -99,6 +99,7 @@ class Applier {
   Origin& origin_;
   CommitTracer& tracer_;
   MarkerHandler handle_marker_;
+  absl::AnyInvocable<void()> handle_log_gap_;
   // The log may hold entries through this one that were never committed.
   std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;

@@ -10,6 +10,7 @@ Channel select_channel(const PeerMessage& message) {
     return std::holds_alternative<LiveBatch>(*group_message) ? Channel::stream : Channel::control;
   }
   if (std::holds_alternative<FetchNotice>(message) ||
+      std::holds_alternative<GrantNotice>(message) ||
       std::holds_alternative<PositionRequest>(message) ||
       std::holds_alternative<PositionReply>(message)) {
     return Channel::control;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "group/messages.h"
+#include "locking/lock_messages.h"
 #include "storage/storage.h"
 
 namespace quorate {
@@ -162,10 +163,10 @@ struct PositionReply {
   void serialize(auto& archive) { archive(request, incarnation, is_confirmed, last_position); }
 };
 
-using PeerMessage =
-    std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
-                 ManifestRequest, ManifestReply, ChunkRequest, ChunkReply, FetchNotice,
-                 RelayedBatch, DirectMessage, PositionRequest, PositionReply, BoundedFetchRequest>;
+using PeerMessage = std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest,
+                                 FetchReply, ManifestRequest, ManifestReply, ChunkRequest,
+                                 ChunkReply, FetchNotice, RelayedBatch, DirectMessage,
+                                 PositionRequest, PositionReply, BoundedFetchRequest, GrantNotice>;
 
 // One network message.
 struct Envelope {

@@ -175,6 +175,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                    [&](PositionReply& reply) {
                      origin_.get_barrier_tracker().handle_reply(sender, reply);
                    },
+                   [&](GrantNotice& notice) { handle_grant_notice(notice); },
                    [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
                    [&](FetchRequest& request) { handle_fetch({request, {UINT64_MAX}}); },
                    [&](BoundedFetchRequest& request) { handle_fetch(request); },
@@ -236,6 +237,7 @@ void Replica::Implementation::run_step() {
   joiner_.send_due_requests();
   transfer_budget_.run_due_donations();
   perform_group_effects();
+  send_grant_notices();
   administration_.poll_operations();
   trace_commits();
   schedule_next_step(std::min(drain_time, order_time));
@@ -304,10 +306,10 @@ void Replica::Implementation::update_sequencer() {
   if (group_.get_role() != Role::sequencer) {
     sequencer_.reset();
   } else if (!sequencer_ || sequencer_->get_epoch() != group_.get_promised_epoch()) {
-    sequencer_.emplace(
-        Sequencer::Dependencies{options_, thread_, group_, environment_.storage,
-                                environment_.apply_executor, lag_meter_, applier_.get_absences()},
-        handle_forwarded_requests_);
+    sequencer_.emplace(Sequencer::Dependencies{options_, thread_, group_, environment_.storage,
+                                               environment_.apply_executor, lag_meter_,
+                                               applier_.get_absences(), hooks_},
+                       handle_forwarded_requests_);
   }
 }
 
@@ -367,6 +369,31 @@ void Replica::Implementation::send_submissions() {
                    sequencer_->accept_batch(identity.node, identity.boot, *std::move(batch))) {
       origin_.handle_gap(*gap, thread_.current_time);
     }
+  }
+}
+
+// After the batches with their reports, so that a crash of this process rarely removes a grant that
+// its origin knows of.
+void Replica::Implementation::send_grant_notices() {
+  if (!sequencer_) {
+    return;
+  }
+  for (auto& [boot, notice] : sequencer_->take_grant_notices()) {
+    if (boot == group_.get_identity().boot) {
+      handle_grant_notice(notice);
+    }
+    for (const auto& [node, peer] : group_.get_peers()) {
+      if (peer.get_boot() == boot) {
+        sender_.send_message(node, notice);
+      }
+    }
+  }
+}
+
+// The report of an earlier epoch's grant either arrives anyway, or is lost.
+void Replica::Implementation::handle_grant_notice(const GrantNotice& notice) {
+  if (notice.epoch == group_.get_promised_epoch() && hooks_.handle_grant_notice) {
+    hooks_.handle_grant_notice(notice);
   }
 }
 

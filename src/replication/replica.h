@@ -22,6 +22,8 @@ class Log;
 class Network;
 class Snapshot;
 class Storage;
+struct GrantNotice;
+struct QueuedLock;
 
 // Everything nondeterministic that a replica uses. All of it must outlive the replica.
 struct ReplicaEnvironment {
@@ -60,6 +62,13 @@ struct ReplicaHooks {
   // Invoked on the applier thread of every node that applies a marker, with the storage at the end
   // of the marker's batch: the same sequence number on all nodes. Must not block.
   MarkerHandler handle_marker;
+  // Invoked on the applier thread before a checkpoint replaces entries, and so their markers.
+  absl::AnyInvocable<void()> handle_log_gap;
+  // Invoked on the applier thread of a new sequencer, which has applied its opening entry. See
+  // LockService::inherit_locks().
+  absl::AnyInvocable<std::vector<QueuedLock>()> list_logged_locks;
+  // Invoked on the protocol thread, for a notice of the current epoch.
+  absl::AnyInvocable<void(const GrantNotice&)> handle_grant_notice;
   // The disk has room for a snapshot only without the present data, and the other nodes are a
   // synced quorum. Stop the replica, call Storage::discard_all() and open a new replica, which
   // keeps its log and resumes the transfer. Invoked on the protocol thread, repeatedly.

@@ -53,6 +53,8 @@ class Replica::Implementation {
   void drain_inbox();
   void update_barriers();
   void send_submissions();
+  void send_grant_notices();
+  void handle_grant_notice(const GrantNotice& notice);
   void perform_group_effects();
   void stop_replica(absl::Status status);
 
@@ -77,7 +79,8 @@ class Replica::Implementation {
                     environment_.apply_executor, cache_, lag_meter_, counters_},
                    origin_,
                    tracer_,
-                   std::move(hooks_.handle_marker)};
+                   std::move(hooks_.handle_marker),
+                   std::move(hooks_.handle_log_gap)};
   LogWriter log_writer_{
       {options_, thread_, group_, environment_.log, environment_.log_executor, cache_, counters_}};
   DiskMaintenance disk_maintenance_{

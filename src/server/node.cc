@@ -8,6 +8,7 @@
 #include "common/random.h"
 #include "group/quorum.h"
 #include "replication/disk_maintenance.h"
+#include "replication/lock_wiring.h"
 #include "replication/ordering/batch_replay.h"
 #include "replication/recovery/recovery.h"
 #include "runtime/background_tasks.h"
@@ -199,7 +200,8 @@ void Node::open_replica() {
       data_directory_.forget_previous_log();
     }
   };
-  hooks.abandon_waits = [this] { transaction_manager_->abandon_lock_waits(); };
+  add_lock_hooks(hooks,
+                 [this]() -> LockClient& { return transaction_manager_->get_lock_client(); });
   hooks.request_data_discard = [this] {
     if (!must_discard_data_.exchange(true)) {
       spdlog::warn("discarding the outdated data to make room for a snapshot");

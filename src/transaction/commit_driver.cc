@@ -222,15 +222,7 @@ class CommitDriver {
 CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& locks,
                           const CommitOptions& options) {
   locks.validate_unlocked_writes();
-  while (true) {
-    try {
-      return CommitDriver(transaction, locks, options).run_protocol();
-    } catch (const ConflictError& conflict) {
-      if (conflict.key != lost_lock_key || !locks.reacquire_lost_locks()) {
-        throw;
-      }
-    }
-  }
+  return CommitDriver(transaction, locks, options).run_protocol();
 }
 
 }  // namespace quorate

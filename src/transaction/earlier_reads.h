@@ -9,7 +9,7 @@
 namespace quorate {
 
 // The rows that a READ COMMITTED transaction has read in snapshots that it has since left. They are
-// validated only if it changes the schema or loses a lock. Not thread-safe.
+// validated only if it changes the schema. Not thread-safe.
 class EarlierReads {
  public:
   // Returns the set for the reads of `snapshot`, which is later than that of every earlier call. To

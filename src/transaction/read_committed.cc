@@ -57,7 +57,6 @@ void Transaction::State::set_isolation_level(IsolationLevel level) {
   writes.hide_undone_keys(is_read_committed());
   if (is_read_committed() && !read_committed) {
     read_committed = std::make_unique<ReadCommittedState>(writes);
-    read_committed->initial_catalog_version = snapshot->get_catalog_version();
     has_been_read_committed = true;
   }
 }
@@ -194,23 +193,6 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
   }
 }
 
-void Transaction::State::revalidate_reads(const Snapshot& later) {
-  QUORATE_ASSERT(!is_in_statement(), "lost locks are requested again within a statement");
-  if (read_committed->has_untracked_access || !later.get_catalog_version() ||
-      later.get_catalog_version() != read_committed->initial_catalog_version) {
-    throw_if_lock_failed(LockState::lost);
-  }
-  record_cursor_ranges();
-  std::string snapshot_reads;
-  query_reads.append_recorded_reads(snapshot_reads);
-  read_committed->write_reads.append_recorded_reads(snapshot_reads);
-  SnapshotComparison(*this, later).validate_reads(snapshot_reads);
-  read_committed->earlier_reads.validate_reads(later);
-  for (ReadView* view : views) {
-    view->precedes_lock_loss_ = true;
-  }
-}
-
 void Transaction::State::keep_snapshot() {
   if (!is_read_committed()) {
     return;
@@ -229,7 +211,7 @@ void Transaction::skip_plain_read_certification(bool is_enabled) {
   state_->skips_plain_reads =
       is_enabled && prepare_skipping_search() == ReadIntent::skipping_search;
   if (state_->skips_plain_reads) {
-    record_untracked_access();
+    record_untraced_read();
   }
 }
 
@@ -248,13 +230,6 @@ void Transaction::forget_schema_reads(const Savepoint& start) {
 
 void Transaction::record_query_read(std::string_view key) {
   state_->get_query_reads().add({.key = key});
-}
-
-void Transaction::record_untracked_access() {
-  record_untraced_read();
-  if (state_->read_committed) {
-    state_->read_committed->has_untracked_access = true;
-  }
 }
 
 void Transaction::certify_queries() {

@@ -37,10 +37,6 @@ struct RunningTransaction : Workspace {
 
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
-  // Call between statements, when locks have been absent before `later`. Throws ConflictError
-  // unless all that a READ COMMITTED transaction has read, in any snapshot or outside one, is known
-  // to be equal there. No existing view can be read afterwards.
-  virtual void revalidate_reads(const Snapshot& later) = 0;
   [[nodiscard]] virtual bool is_in_statement() const = 0;
   // See Transaction for these.
   virtual bool refresh_snapshot() = 0;

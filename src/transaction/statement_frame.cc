@@ -13,8 +13,7 @@ ReadView::ReadView(Transaction& transaction, WritePosition write_position, bool 
       write_position_(write_position),
       is_for_cursor_(is_for_cursor),
       lacks_grants_(transaction_->lacks_grants),
-      follows_lock_(lacks_grants_ || transaction_->has_statement_written()),
-      has_earlier_lock_(transaction_->locks.get_request_count() > 0) {
+      follows_lock_(lacks_grants_ || transaction_->has_statement_written()) {
   transaction_->views.push_back(this);
   transaction_->has_view_after_grant |= lacks_grants_;
 }

@@ -48,8 +48,6 @@ class ReadView {
   // The same, or an earlier write of the running statement has yet to request its locks. Cleared
   // when that statement has been validated.
   bool follows_lock_;
-  // The transaction held a lock when the view was created.
-  bool has_earlier_lock_;
   // It followed a contended lock when its statement left its snapshot.
   bool lacks_holder_commits_ = false;
   bool precedes_lock_loss_ = false;

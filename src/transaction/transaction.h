@@ -215,9 +215,6 @@ class Transaction {
   void forget_schema_reads(const Savepoint& start);
   // At READ COMMITTED, makes `key` count as a row that a query has read in the current view.
   void record_query_read(std::string_view key);
-  // Call when a statement uses shared state that neither a read-set nor the catalog version covers.
-  // The transaction then takes no lost lock again.
-  void record_untracked_access();
   // Makes the commit certify the reads of queries at every level, as a schema change does.
   void certify_queries();
   // Whether a READ COMMITTED query has read within `range` in a snapshot that the transaction has

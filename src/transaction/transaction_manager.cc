@@ -145,8 +145,8 @@ void TransactionManager::handle_state_change(NodeState node_state) {
   report_state_change(services_->lock_client, node_state);
 }
 
-void TransactionManager::abandon_lock_waits() {
-  services_->lock_client.abandon_waiting_requests();
+LockClient& TransactionManager::get_lock_client() const {
+  return services_->lock_client;
 }
 
 void TransactionManager::wait_for_submissions(const TransactionClient* client) {

@@ -19,6 +19,7 @@ namespace quorate {
 
 class AdmissionQueue;
 class CommitChannel;
+class LockClient;
 class ReplayExecutor;
 class ReplayWorker;
 struct PredictedRead;
@@ -58,8 +59,8 @@ class TransactionManager {
   bool handle_marker(std::string_view payload);
   // Call from ReplicaHooks::handle_state_change.
   void handle_state_change(NodeState node_state);
-  // Call from ReplicaHooks::abandon_waits.
-  void abandon_lock_waits();
+  // For add_lock_hooks().
+  [[nodiscard]] LockClient& get_lock_client() const;
 
   // Waits until this node has applied its earlier lock commands, or has given them up. An
   // interruption of `client`, which may be null, ends the wait without an error.

@@ -49,10 +49,6 @@ struct ReadCommittedState {
   std::list<UnvalidatedViewReads> view_reads;
   // The writes before it were locked at the last refresh within a statement.
   WritePosition locked_position;
-  // Of the first snapshot, because no read-set has all reads of the catalog.
-  std::optional<SequenceNumber> initial_catalog_version;
-  // See Transaction::record_untracked_access(). No rollback to a savepoint resets it.
-  bool has_untracked_access = false;
   // keep_snapshot() has ended the level, which no rollback to a savepoint undoes.
   bool has_kept_snapshot = false;
   // The part of query_reads that follows a schema statement.
@@ -66,16 +62,9 @@ struct Transaction::State final : RunningTransaction {
 
   // Returns the set that records a read with `intent` now, or null.
   [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
-    if (intent == ReadIntent::uncertified ||
+    if (intent == ReadIntent::uncertified || intent == ReadIntent::skipping_search ||
         (skips_plain_reads && intent == ReadIntent::plain && !is_view_under_lock())) {
       return nullptr;
-    }
-    if (intent == ReadIntent::skipping_search) [[unlikely]] {
-      const ReadView* view = get_view();
-      if (!is_read_committed() || view == nullptr || !view->has_earlier_lock_) {
-        return nullptr;
-      }
-      return view->earlier_snapshot_ ? view->earlier_reads_ : &query_reads;
     }
     if (read_committed) [[unlikely]] {
       if (intent == ReadIntent::plain && get_view() != nullptr && get_view()->earlier_snapshot_) {
@@ -175,7 +164,6 @@ struct Transaction::State final : RunningTransaction {
   // Takes the place of compare_with_snapshot() at READ COMMITTED.
   void leave_snapshot(const Snapshot& latest);
   void keep_snapshot();
-  void revalidate_reads(const Snapshot& later) override;
 
   [[nodiscard]] bool is_in_statement() const override { return frame != &root_frame; }
   [[nodiscard]] bool is_in_nested_frame() const { return frame != frame->outermost_; }

@@ -3,10 +3,20 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 from cluster import wait_until
-from outcomes import fetch_value, try_execute
+from outcomes import SUCCESS, fetch_value, try_execute
 
 BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED"
+
+
+def try_write(node):
+    """Returns whether `node` has applied a log entry that follows the call."""
+    try:
+        node.execute_sql("SELECT pg_advisory_xact_lock(-1, -1)")
+    except psycopg.Error:
+        return False
+    return True
 
 
 class LockSessions:
@@ -15,7 +25,7 @@ class LockSessions:
     def __init__(self, cluster):
         self.cluster = cluster
         sequencer = cluster.find_sequencer()
-        # The sequencer is last, so end_row_locks() pauses neither node 0 nor node 1.
+        # The sequencer is last, so it stays through end_row_locks().
         self.nodes = sorted(cluster.nodes, key=lambda node: node is sequencer)
         self._connection_nodes = {}
         self._executor = ThreadPoolExecutor(8)
@@ -64,18 +74,21 @@ class LockSessions:
             wait_until(is_blocked, "the statement waits for the holder")
 
     def end_row_locks(self):
-        """Pauses the sequencer until it is replaced, which ends all row and table locks."""
-        sequencer = self.cluster.find_sequencer()
-        followers = [node for node in self.nodes if node is not sequencer]
-        sequencer.send_signal(signal.SIGSTOP)
-        try:
-            wait_until(
-                lambda: any(node.get_status().get("is_sequencer") for node in followers),
-                "another node is the sequencer",
-            )
-        finally:
-            sequencer.send_signal(signal.SIGCONT)
-        wait_until(lambda: not sequencer.get_status().get("is_sequencer"), "it has stepped down")
+        """Pauses node 0 until its row and table locks have ended, and returns once it knows."""
+        node = self.nodes[0]
+
+        def has_locks():
+            query = "SELECT 1 FROM pg_locks WHERE node_name = %s AND locktype <> 'advisory'"
+            outcome = try_execute(observer, query, [node.name])
+            return outcome.sqlstate != SUCCESS or outcome.rows
+
+        with self.nodes[1].open_connection() as observer:
+            node.send_signal(signal.SIGSTOP)
+            try:
+                wait_until(lambda: not has_locks(), f"the locks of {node.name} have ended")
+            finally:
+                node.send_signal(signal.SIGCONT)
+        wait_until(lambda: try_write(node), f"{node.name} commits")
         self.cluster.wait_until_synced()
 
     def close_connections(self):

@@ -104,12 +104,13 @@ void CommitClient::perform_action(CommitProtocol::SubmitFragments& action) {
 }
 
 void CommitClient::perform_action(CommitProtocol::SubmitCommit& action) {
+  action.write_set.read_set.insert(0, encoded_claim_);
   submit_write_set(std::move(action.write_set), make_protocol_callback());
 }
 
 void CommitClient::perform_action(CommitProtocol::SubmitReplay& action) {
   if (OutcomeCallback callback = callbacks_.track_submission(make_protocol_callback())) {
-    channel_->submit_forwarded_request(std::move(action.request), std::move(callback));
+    channel_->submit_forwarded_request(action.request + encoded_claim_, std::move(callback));
   }
 }
 

@@ -26,6 +26,8 @@ class CommitClient final : public std::enable_shared_from_this<CommitClient>,
   // Runs `plan` on the node's current snapshot.
   CommitClient(const Environment& environment, SimulatedNode& node, TransactionPlan plan);
 
+  // For every submission that may commit. The transaction must write only rows that it has locked.
+  void set_lock_claim(const LockClaim& claim) { attach_lock_claim(encoded_claim_, claim); }
   // Precondition: the node has not restarted since the construction.
   void start_commit(HotKeyTable& hot_keys, ReplayPolicy replay_policy, bool is_staged,
                     Callbacks callbacks);
@@ -53,6 +55,7 @@ class CommitClient final : public std::enable_shared_from_this<CommitClient>,
   SimulatedNode& node_;
   TransactionPlan plan_;
   Workspace workspace_;
+  std::string encoded_claim_;
   Callbacks callbacks_;
   std::unique_ptr<CommitChannel> channel_;
   TransactionCounters counters_;

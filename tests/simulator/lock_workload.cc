@@ -1,7 +1,9 @@
 #include "lock_workload.h"
 
 #include <algorithm>
+#include <set>
 
+#include "commit_client.h"
 #include "violation.h"
 
 namespace quorate::simulation {
@@ -9,121 +11,209 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t max_client_count = 5;
+constexpr std::size_t max_block_count = 6;
+constexpr std::size_t max_statement_count = 3;
 
 SequenceNumber get_applied_sequence_number(const SimulatedNode& node) {
   return node.get_disk().storage->get_snapshot()->get_sequence_number();
 }
 
+KeyInterval make_interval(const std::string& key) {
+  return KeyInterval::from_read({.key = key});
+}
+
 }  // namespace
+
+void LockWorkload::start() {
+  for (const auto& node : nodes_) {
+    node->set_lock_log(lock_log_);
+  }
+  run_step();
+}
 
 void LockWorkload::run_step() {
   Random& random = environment_.scheduler.get_random();
-  std::erase_if(clients_, [](const Client& client) {
-    return client.is_finished || client.generation != client.node.get_generation();
+  std::erase_if(blocks_, [](const Block& block) {
+    return block.is_finished || block.generation != block.node.get_generation();
   });
-  for (Client& client : clients_) {
-    advance_client(client);
+  for (Block& block : blocks_) {
+    advance_block(block);
   }
   SimulatedNode& node = *nodes_[random.draw_below(nodes_.size())];
-  if (!is_stopped_ && clients_.size() < max_client_count && node.is_synced() && !node.is_paused()) {
-    start_client(node);
-  }
-  environment_.scheduler.schedule(draw_duration(random, 0s, 80ms), [this] { run_step(); });
-}
-
-void LockWorkload::start_client(SimulatedNode& node) {
-  Random& random = environment_.scheduler.get_random();
-  LockClient& lock_client = node.get_lock_client();
-  Client& client = clients_.emplace_back(
-      Client{node, node.get_generation(), node.get_state_change_count(), random.draw_percent(50),
-             random.draw_below(2), lock_client.create_owner()});
-  LockRequest request{.owner_number = client.owner.number,
-                      .kind = client.is_advisory ? LockKind::advisory : LockKind::statement,
-                      .intervals = {KeyInterval::from_read({.key = client.get_key()})}};
-  client.has_parent = !client.is_advisory && random.draw_percent(50);
-  if (client.has_parent) {
-    client.mode = random.draw_percent(50) ? LockMode::exclusive : LockMode::share_row_exclusive;
-    request.kind = LockKind::modification;
-    request.mode = client.mode;
-    request.intervals.push_back(KeyInterval::from_read({.key = client.get_parent_key()}));
-    request.interval_modes = {client.mode, LockMode::row_share};
-  }
-  client.ticket = lock_client.acquire_lock({std::move(request)}, [&client](LockState state) {
-    if (state == LockState::granted) {
-      client.grant_sequence_number = get_applied_sequence_number(client.node);
+  if (!is_stopped_ && node.is_synced() && !node.is_paused()) {
+    if (random.draw_percent(20)) {
+      submit_reference(node);
+    } else if (blocks_.size() < max_block_count) {
+      start_statement(blocks_.emplace_back(
+          Block{node, node.get_lock_client().create_owner(), node.get_generation(),
+                node.get_state_change_count(), lock_log_.get_discard_count(),
+                get_applied_sequence_number(node)}));
     }
-  });
+  }
+  environment_.scheduler.schedule(draw_duration(random, 0s, 40ms), [this] { run_step(); });
 }
 
-void LockWorkload::advance_client(Client& client) {
+// The other workload writes the first keys often, and the last ones in few executions.
+std::size_t LockWorkload::draw_key_index() const {
   Random& random = environment_.scheduler.get_random();
-  SimulatedNode& node = client.node;
-  const ViewNode* member = environment_.model.get_decided_view().find_node(
-      make_node_id(get_node_name(node.get_index())));
-  client.was_node_absent |= member == nullptr || !member->member_boot ||
-                            client.state_change_count != node.get_state_change_count();
-  if (client.is_committing || node.is_paused()) {
+  return random.draw_percent(40) ? random.draw_below(2) : max_key_count - 1 - random.draw_below(4);
+}
+
+void LockWorkload::start_statement(Block& block) {
+  Random& random = environment_.scheduler.get_random();
+  Statement& statement = block.statements.emplace_back(
+      Statement{.request = {.owner_number = block.owner.number},
+                .key_index = draw_key_index(),
+                .snapshot_sequence_number = get_applied_sequence_number(block.node)});
+  LockRequest& request = statement.request;
+  const std::string key = format_key(statement.key_index);
+  if (random.draw_percent(20)) {
+    request.kind = LockKind::advisory;
+    request.intervals = {make_interval("\xFF" + key)};
+  } else if (random.draw_percent(50)) {
+    request.mode = random.draw_percent(50) ? LockMode::exclusive : LockMode::share;
+    request.intervals = {make_interval(key)};
+  } else {
+    request.kind = LockKind::modification;
+    request.mode = random.draw_percent(20) ? LockMode::exclusive : LockMode::share_row_exclusive;
+    request.intervals = {make_interval(key), make_interval(format_key(draw_key_index()))};
+    request.interval_modes = {request.mode, LockMode::row_share};
+  }
+  LockAcquisition acquisition{request};
+  if (random.draw_percent(80)) {
+    acquisition.read_set = begin_read_set({statement.snapshot_sequence_number});
+  }
+  statement.ticket = block.node.get_lock_client().acquire_lock(
+      std::move(acquisition), [&block, &statement](LockState state) {
+        if (state == LockState::granted && !statement.ticket->is_early) {
+          statement.snapshot_sequence_number = get_applied_sequence_number(block.node);
+        }
+      });
+}
+
+void LockWorkload::advance_block(Block& block) {
+  if (block.is_committing || block.node.is_paused()) {
     return;
   }
-  const LockState state = client.ticket->state;
-  QUORATE_EXPECT(state <= LockState::granted ||
-                     (state == LockState::lost && (!client.is_advisory || client.was_node_absent)),
-                 "locks", "a lock of n{}, which stayed synced, ends with state {}",
-                 node.get_index(), static_cast<int>(state));
-  if (state > LockState::granted || (!is_stopped_ && random.draw_percent(2))) {
-    node.get_lock_client().release_lock(client.ticket->number);
-    client.is_finished = true;
-  } else if (state == LockState::granted && random.draw_percent(20)) {
-    submit_commit(client);
+  Random& random = environment_.scheduler.get_random();
+  bool has_failed = false;
+  for (const Statement& statement : block.statements) {
+    has_failed |= statement.ticket->state > LockState::granted;
+    check_loss(block, statement);
+  }
+  // The loss can become known after the block's last statement has begun.
+  if ((has_failed && random.draw_percent(80)) || (!is_stopped_ && random.draw_percent(1))) {
+    finish_block(block, {});
+  } else if (block.statements.back().ticket->state >= LockState::granted &&
+             random.draw_percent(30)) {
+    if (!has_failed && block.statements.size() < max_statement_count && random.draw_percent(40)) {
+      start_statement(block);
+    } else {
+      submit_commit(block);
+    }
   }
 }
 
-// The write-set is empty, so only the lock protects it.
-void LockWorkload::submit_commit(Client& client) {
-  const std::uint64_t number = client.ticket->number;
-  WriteSet write_set{begin_read_set({get_applied_sequence_number(client.node)})};
-  attach_lock_claim(write_set.read_set, {client.owner, {number}, {number}});
-  client.is_committing = true;
-  client.node.get_replica().submit_write_set(
-      std::move(write_set), [this, &client, number](const Outcome& outcome) {
-        if (outcome.kind == OutcomeKind::snapshot_too_old) {
-          submit_commit(client);
-          return;
+void LockWorkload::check_loss(const Block& block, const Statement& statement) const {
+  const LockState state = statement.ticket->state;
+  const bool was_node_absent =
+      block.state_change_count != block.node.get_state_change_count() ||
+      environment_.model.get_last_absence(block.node.get_index()) > block.applied_sequence_number;
+  const bool may_end_with_epoch =
+      statement.request.kind != LockKind::advisory &&
+      (statement.ticket->is_early || block.discard_count != lock_log_.get_discard_count());
+  QUORATE_EXPECT(state <= LockState::granted ||
+                     (state == LockState::deadlocked && block.statements.size() > 1) ||
+                     (state == LockState::lost && (was_node_absent || may_end_with_epoch)),
+                 "lock-loss", "a lock of n{}, which stayed a synced member, ends with state {}",
+                 block.node.get_index(), static_cast<int>(state));
+}
+
+void LockWorkload::submit_commit(Block& block) {
+  block.is_committing = true;
+  LockClaim claim{block.owner};
+  std::set<std::size_t> written_keys;
+  for (const Statement& statement : block.statements) {
+    claim.require_grant(statement.ticket->number, statement.ticket->get_grant_epoch());
+    if (statement.request.kind == LockKind::modification) {
+      written_keys.insert(statement.key_index);
+    }
+  }
+  claim.released_numbers = claim.required_numbers;
+  SimulatedNode& node = block.node;
+  const std::vector<std::size_t> keys(written_keys.begin(), written_keys.end());
+  TransactionPlan plan{
+      environment_.model.add_transaction({get_applied_sequence_number(node), keys, keys.size()})};
+  for (const std::size_t key_index : keys) {
+    plan.commands.push_back({{key_index}, {key_index}});
+  }
+  const auto client = std::make_shared<CommitClient>(environment_, node, plan);
+  client->set_lock_claim(claim);
+  client->start_commit(hot_keys_,
+                       environment_.scheduler.get_random().draw_percent(20) ? ReplayPolicy::always
+                                                                            : ReplayPolicy::never,
+                       /*is_staged=*/false,
+                       {[](OutcomeCallback callback) { return callback; },
+                        [this, &block](const Outcome& outcome) {
+                          finish_block(block, outcome.kind == OutcomeKind::committed
+                                                  ? outcome.sequence_number
+                                                  : SequenceNumber());
+                        }});
+}
+
+// `commit` is zero unless the block is known to have committed.
+void LockWorkload::finish_block(Block& block, SequenceNumber commit) {
+  block.is_finished = true;
+  LockClient& lock_client = block.node.get_lock_client();
+  for (const auto& [request, key_index, ticket, snapshot] : block.statements) {
+    if (!commit) {
+      lock_client.release_lock(ticket->number);
+      continue;
+    }
+    lock_client.forget_lock(ticket->number);
+    for (std::size_t index = 0; index < request.intervals.size(); ++index) {
+      add_holding_period(request.intervals[index].begin,
+                         {snapshot, commit, request.get_mode(index)});
+    }
+    const SequenceNumber write =
+        environment_.model.find_write(key_index, commit - 1).sequence_number;
+    QUORATE_EXPECT(request.kind == LockKind::advisory || write <= snapshot, "locks",
+                   "key {} is written at entry {}, while it is locked from entry {} to {}",
+                   key_index, write, snapshot, commit);
+  }
+}
+
+// As the insertion of a child without locks.
+void LockWorkload::submit_reference(SimulatedNode& node) {
+  std::string key = format_key(draw_key_index());
+  WriteSet write_set{begin_read_set({get_applied_sequence_number(node)})};
+  if (environment_.scheduler.get_random().draw_percent(50)) {
+    append_read(write_set.read_set, {ReadKind::existence, key});
+  } else {
+    attach_lock_claim(write_set.read_set, {.referenced_rows = {key}});
+  }
+  node.get_replica().submit_write_set(
+      std::move(write_set), [this, key = std::move(key)](const Outcome& outcome) {
+        if (const SequenceNumber commit = outcome.sequence_number;
+            outcome.kind == OutcomeKind::committed) {
+          add_holding_period(key, {commit - 1, commit, LockMode::row_share});
         }
-        client.is_finished = true;
-        if (outcome.kind != OutcomeKind::committed) {
-          client.node.get_lock_client().release_lock(number);
-          return;
-        }
-        client.node.get_lock_client().forget_lock(number);
-        const SequenceNumber grant = client.grant_sequence_number;
-        const SequenceNumber commit = outcome.sequence_number;
-        add_holding_period(client.get_key(), {grant, commit, client.mode});
-        if (client.has_parent) {
-          add_holding_period(client.get_parent_key(), {grant, commit, LockMode::row_share});
-        }
-        QUORATE_EXPECT(
-            client.is_advisory ||
-                environment_.model.find_write(client.key_index, commit).sequence_number <= grant,
-            "locks", "key {} is written while it is locked from entry {} to {}", client.key_index,
-            grant, commit);
       });
 }
 
 void LockWorkload::add_holding_period(const std::string& key, HoldingPeriod period) {
   std::vector<HoldingPeriod>& periods = holding_periods_[key];
   for (const HoldingPeriod& other : periods) {
-    QUORATE_EXPECT(other.commit <= period.grant || other.grant >= period.commit ||
-                       !do_modes_conflict(other.mode, period.mode),
-                   "locks", "two holders commit under one lock, one from entry {} to {}",
-                   period.grant, period.commit);
+    QUORATE_EXPECT(other.commit <= period.snapshot || other.snapshot >= period.commit ||
+                       other.commit == period.commit || !do_modes_conflict(other.mode, period.mode),
+                   "locks", "two holders commit under one lock, from entries {} to {} and {} to {}",
+                   period.snapshot, period.commit, other.snapshot, other.commit);
   }
   periods.push_back(period);
 }
 
 bool LockWorkload::is_finished() const {
-  return clients_.empty() && std::ranges::all_of(nodes_, [](const auto& node) {
+  return blocks_.empty() && std::ranges::all_of(nodes_, [](const auto& node) {
            return !node->is_synced() || node->get_lock_client().list_locks().empty();
          });
 }

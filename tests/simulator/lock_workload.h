@@ -6,64 +6,73 @@
 #include <string>
 #include <vector>
 
+#include "lock_log.h"
 #include "simulated_node.h"
+#include "transaction/hot_key_table.h"
 
 namespace quorate::simulation {
 
-// Clients on every node that lock a row or an advisory key, hold it, and then commit under it or
-// release it. Checks that nothing else commits on the key between a grant and the commit that names
-// it, and that an advisory lock lasts while its node stays a synced member. Some requests also hold
-// the other row FOR KEY SHARE.
+// Blocks on every node that lock a few rows and advisory keys, one statement after the other and in
+// any order. They then write the rows with the production CommitProtocol, which certifies them only
+// from the last snapshot, or release the locks. Other clients reference rows without a lock.
+//
+// Checks that each statement's snapshot has every conflicting commit that precedes its block's
+// commit, and that a lock ends only for a documented reason.
 class LockWorkload {
  public:
   LockWorkload(const Environment& environment, const NodeList& nodes)
       : environment_(environment), nodes_(nodes) {}
 
-  void start() { run_step(); }
-  // The running clients continue.
+  void start();
+  // The running blocks continue.
   void stop() { is_stopped_ = true; }
-  // Whether every client has ended and no synced node knows of a lock.
+  // Whether every block has ended and no synced node knows of a lock.
   [[nodiscard]] bool is_finished() const;
 
  private:
-  struct Client {
+  struct Statement {
+    LockRequest request;
+    std::size_t key_index = 0;
+    std::shared_ptr<const LockTicket> ticket;
+    // That of the request. After a logged grant, what the node had applied then.
+    SequenceNumber snapshot_sequence_number;
+  };
+  struct Block {
     SimulatedNode& node;
+    LockId owner;
+    // These four are as of its start.
     std::uint64_t generation = 0;
     std::uint64_t state_change_count = 0;
-    bool is_advisory = false;
-    std::size_t key_index = 0;
-    LockId owner;
-    std::shared_ptr<const LockTicket> ticket;
-    LockMode mode = LockMode::exclusive;
-    bool has_parent = false;
-    bool was_node_absent = false;
-    // What the node had applied when it saw the grant.
-    SequenceNumber grant_sequence_number;
+    std::uint64_t discard_count = 0;
+    SequenceNumber applied_sequence_number;
+    std::list<Statement> statements;
     bool is_committing = false;
     bool is_finished = false;
-
-    [[nodiscard]] std::string get_key() const {
-      return (is_advisory ? "\xFF" : "") + format_key(key_index);
-    }
-    [[nodiscard]] std::string get_parent_key() const { return format_key(1 - key_index); }
   };
+  // From the snapshot that a statement has read to the commit of its block.
   struct HoldingPeriod {
-    SequenceNumber grant;
+    SequenceNumber snapshot;
     SequenceNumber commit;
     LockMode mode;
   };
 
   void run_step();
-  void start_client(SimulatedNode& node);
-  void advance_client(Client& client);
-  void submit_commit(Client& client);
+  [[nodiscard]] std::size_t draw_key_index() const;
+  void start_statement(Block& block);
+  void advance_block(Block& block);
+  void check_loss(const Block& block, const Statement& statement) const;
+  void submit_commit(Block& block);
+  void finish_block(Block& block, SequenceNumber commit);
+  void submit_reference(SimulatedNode& node);
   void add_holding_period(const std::string& key, HoldingPeriod period);
 
   Environment environment_;
   const NodeList& nodes_;
+  LockLog lock_log_;
+  HotKeyTable hot_keys_;
   bool is_stopped_ = false;
-  std::list<Client> clients_;
-  // By key, for each commit under its lock.
+  std::list<Block> blocks_;
+  // By key.
   std::map<std::string, std::vector<HoldingPeriod>> holding_periods_;
 };
 

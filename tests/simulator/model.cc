@@ -20,7 +20,13 @@ void Model::record_written_batch(const Batch& batch) {
       position, LoggedBatch{checksum, batch.get_last_position(), header.kind == BatchKind::view});
   QUORATE_EXPECT(entry->second.checksum == checksum, "P2", "two different batches at {}", position);
   if (is_new && header.kind == BatchKind::view) {
-    undecided_views_[position] = decode_view_batch(batch);
+    const View& view = undecided_views_[position] = decode_view_batch(batch);
+    for (std::size_t index = 0; index < max_node_count; ++index) {
+      if (const ViewNode* node = view.find_node(make_node_id(get_node_name(index)));
+          node == nullptr || !node->member_boot) {
+        last_absences_[index] = std::max(last_absences_[index], position.sequence_number);
+      }
+    }
   }
 }
 

@@ -123,6 +123,10 @@ class Model {
                            LogPosition base_position) const;
   // The last applied view; without nodes before the cluster exists.
   [[nodiscard]] const View& get_decided_view() const { return decided_view_; }
+  // The highest entry of a view, decided or not, in which the node is no member.
+  [[nodiscard]] SequenceNumber get_last_absence(std::size_t node_index) const {
+    return last_absences_[node_index];
+  }
   // A configuration applies once the sequencer appends it, even before it reaches a disk. So it is
   // possible until the request is answered, or a later epoch is decided. Returns an identifier.
   std::uint64_t add_configuration_request(const Configuration& configuration, Epoch epoch);
@@ -181,6 +185,7 @@ class Model {
   std::map<LogPosition, LoggedBatch> logged_batches_;
   std::map<LogPosition, View> undecided_views_;
   View decided_view_;
+  std::array<SequenceNumber, max_node_count> last_absences_{};
   std::map<std::uint64_t, std::pair<Configuration, Epoch>> configuration_requests_;
   std::uint64_t configuration_request_count_ = 0;
   std::array<LogPosition, max_node_count> installed_positions_{};

@@ -166,22 +166,35 @@ absl::Status SimulatedNode::open_replica() {
   options.node_name = get_node_name(index_);
   options.nodes = process.configuration_file.make_descriptors();
   options.random_seed = environment_.scheduler.get_random().draw_bits();
+  ReplicaHooks hooks{
+      .handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
+      .handle_state_change = [this](NodeState state) { handle_state_change(state); },
+      .handle_marker =
+          [this](std::string_view payload, const std::shared_ptr<const Snapshot>& snapshot) {
+            if (!process_->lock_client->handle_marker(payload)) {
+              environment_.model.record_marker(index_, payload, *snapshot);
+            } else if (lock_log_ != nullptr) {
+              lock_log_->record_report({index_, generation_}, snapshot->get_sequence_number(),
+                                       payload);
+            }
+          },
+      .request_data_discard = [this] { schedule_data_discard(); }};
+  add_lock_hooks(hooks, [this]() -> LockClient& { return get_lock_client(); });
+  hooks.list_logged_locks = [this, list_locks = std::move(hooks.list_logged_locks)]() mutable {
+    std::vector<QueuedLock> locks = list_locks();
+    if (lock_log_ != nullptr) {
+      lock_log_->check_inheritance(index_, disk_.storage->get_snapshot()->get_sequence_number(),
+                                   locks);
+    }
+    return locks;
+  };
   auto replica = Replica::open(
       options,
       {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
        *process.log_executor, *process.apply_executor, *process.background_thread,
        *process.protocol_thread, *process.maintenance_thread, &runtime_directory_,
        fmt::to_string(reboot_count_)},
-      {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
-       .handle_state_change = [this](NodeState state) { handle_state_change(state); },
-       .abandon_waits = [this] { process_->lock_client->abandon_waiting_requests(); },
-       .handle_marker =
-           [this](std::string_view payload, const std::shared_ptr<const Snapshot>& snapshot) {
-             if (!process_->lock_client->handle_marker(payload)) {
-               environment_.model.record_marker(index_, payload, *snapshot);
-             }
-           },
-       .request_data_discard = [this] { schedule_data_discard(); }});
+      std::move(hooks));
   if (!replica.ok()) {
     return replica.status();
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "lock_log.h"
 #include "locking/lock_client.h"
 #include "model.h"
 #include "replication/replica.h"
@@ -64,6 +65,8 @@ class SimulatedNode {
   void expect_disk_errors() { is_disk_damaged_ = true; }
   // Precondition: !is_running().
   void wipe_disk();
+  // `lock_log` receives the reports that the node applies, and the tables that it inherits.
+  void set_lock_log(LockLog& lock_log) { lock_log_ = &lock_log; }
   // No later process may start with this incarnation. Zero permits all.
   void forbid_incarnation(Incarnation incarnation) { forbidden_incarnation_ = incarnation; }
 
@@ -101,6 +104,7 @@ class SimulatedNode {
   Environment environment_;
   std::size_t index_;
   std::uint64_t transfer_error_percent_;
+  LockLog* lock_log_ = nullptr;
   Disk disk_;
   SimulatedFileSystem runtime_directory_{0};
   std::uint64_t reboot_count_ = 0;

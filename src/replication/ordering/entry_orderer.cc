@@ -30,18 +30,19 @@ KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
 
 EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                            SequenceNumber opening_sequence_number,
-                           const StorageState& applied_state, const StoredLocks& stored_locks,
+                           const StorageState& applied_state, OpeningLocks locks,
                            const AbsenceTracker& absences, Task request_flush)
     : epoch_(group.get_promised_epoch()),
       target_batch_size_(options.target_batch_size),
       request_flush_(std::move(request_flush)),
       conflict_index_(opening_sequence_number, options.conflict_index_byte_count),
-      locks_(stored_locks),
+      locks_(locks.stored),
       last_sequence_number_(group.get_log().get_last_position().sequence_number),
       timestamp_(applied_state.timestamp),
       expiry_clock_(applied_state.get_expiry_clock()),
       discarded_sequence_number_(opening_sequence_number) {
-  for (const auto& [key, lock] : stored_locks) {
+  locks_.inherit_locks(std::move(locks.logged));
+  for (const auto& [key, lock] : locks.stored) {
     if (const auto time =
             absences.find_absence_start_time(lock.boot, group.get_log().get_latest_view())) {
       locks_.set_absence_start_time(lock.boot, *time);
@@ -82,6 +83,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
     order_submission(accepted);
   }
   order_open_batches();
+  grant_notices_ = locks_.take_grant_notices();
   is_flush_requested_ = false;
   const SequenceNumber logged_sequence_number = group.get_log().get_last_position().sequence_number;
   QUORATE_ASSERT(logged_sequence_number == last_sequence_number_,
@@ -149,7 +151,13 @@ void EntryOrderer::set_timestamp(const BatchTimes& times) {
   encoded_latest_time_ = times.is_uncertain() ? encode(times.cluster_time.latest) : "";
 }
 
+void EntryOrderer::begin_lock_entry() {
+  locks_.begin_entry(last_sequence_number_ + (is_latest_time_due() ? 2 : 1),
+                     expiry_clock_.get_time());
+}
+
 void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
+  begin_lock_entry();
   const auto& [id, submission] = accepted;
   if (submission.kind == SubmissionKind::barrier) {
     append({.kind = EntryKind::barrier, .id = id});
@@ -201,9 +209,15 @@ void EntryOrderer::update_locks(const GroupMember& group, MonotonicTime current_
     }
     locks_.set_members(std::move(members));
   }
+  if (group.get_log().get_stable_view().cluster_version >= ClusterVersion::v6) {
+    locks_.set_epoch(epoch_);
+  }
   locks_.advance_clock(current_time);
   for (const auto& [node, peer] : group.get_peers()) {
     locks_.set_lagging(peer.get_boot(), peer.get_status().service.is_lagging);
+    if (peer.get_status().promised_epoch == epoch_) {
+      locks_.record_promise(peer.get_boot());
+    }
   }
   append_lock_effects();
 }
@@ -268,7 +282,7 @@ void EntryOrderer::append_commit(SubmissionId id, const SharedBytes& mutations,
 }
 
 void EntryOrderer::append(const Entry& entry) {
-  if (open_batches_.empty() && !encoded_latest_time_.empty()) {
+  if (is_latest_time_due()) {
     append_to_batch({.kind = EntryKind::barrier, .detail = encoded_latest_time_});
   }
   append_to_batch(entry);
@@ -344,6 +358,7 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   if (!is_active_) {
     return std::nullopt;
   }
+  begin_lock_entry();
   Verdict verdict = retained_read_set.empty()
                         ? Verdict()
                         : conflict_index_.certify(retained_read_set, {}, expiry_clock_.get_time());

@@ -22,6 +22,13 @@ struct AcceptedSubmission {
   Submission submission;
 };
 
+// The locks at the opening entry of an epoch.
+struct OpeningLocks {
+  StoredLocks stored;
+  // See LockService::inherit_locks().
+  std::vector<QueuedLock> logged;
+};
+
 // Returns the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
 [[nodiscard]] KeyIntervalSet decode_staged_spans(std::string_view staged_mutations);
 
@@ -34,7 +41,7 @@ class EntryOrderer final : public OrderingService {
   // end of the group's log. `request_flush` is thread-safe.
   EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                SequenceNumber opening_sequence_number, const StorageState& applied_state,
-               const StoredLocks& stored_locks, const AbsenceTracker& absences, Task request_flush);
+               OpeningLocks locks, const AbsenceTracker& absences, Task request_flush);
 
   // The protocol thread's calls.
   // Orders `submissions`, none of them a forwarded request, and hands everything ordered to the
@@ -48,6 +55,10 @@ class EntryOrderer final : public OrderingService {
   void freeze_timestamp(std::string release_key) { release_key_ = std::move(release_key); }
   [[nodiscard]] bool has_unflushed_entries() const;
   void discard_applied_commits(SequenceNumber applied_sequence_number);
+  // As LockService::take_grant_notices().
+  [[nodiscard]] std::map<BootId, GrantNotice> take_grant_notices() {
+    return std::exchange(grant_notices_, {});
+  }
   void deactivate();
 
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
@@ -84,6 +95,11 @@ class EntryOrderer final : public OrderingService {
   void set_timestamp(const BatchTimes& times);
   // See read_clock_step(). Precondition: no batch is open.
   void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);
+  // Whether the next entry must follow a barrier. See read_latest_time().
+  [[nodiscard]] bool is_latest_time_due() const {
+    return open_batches_.empty() && !encoded_latest_time_.empty();
+  }
+  void begin_lock_entry();
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
@@ -99,13 +115,15 @@ class EntryOrderer final : public OrderingService {
 
   const Epoch epoch_;
   const std::size_t target_batch_size_;
+  // Belongs to the protocol thread.
+  std::map<BootId, GrantNotice> grant_notices_;
   mutable std::mutex mutex_;
   Task request_flush_;
   bool is_active_ = true;
   bool is_flush_requested_ = false;
   ConflictIndex conflict_index_;
   LockService locks_;
-  // The view that locks_ knows. Zero while the cluster version has no locks.
+  // The view that locks_ knows. Zero before the first flush.
   std::uint64_t lock_view_id_ = 0;
   SequenceNumber last_sequence_number_;
   // Of the open batches. Their verdicts are valid for any expiry clock below open_batch_expiry_.

@@ -84,7 +84,7 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     }
     orderer_ = std::make_shared<EntryOrderer>(
         options, group, opening_position_.sequence_number, applied_state,
-        opening_state_->value().locks, parts_.absences,
+        std::move(opening_state_->value().locks), parts_.absences,
         [&thread = parts_.thread] { thread.post_event([] {}); });
     if (opening_state_->value().is_timestamp_frozen) {
       orderer_->freeze_timestamp(options.timestamp_freeze->release_key);
@@ -122,10 +122,12 @@ bool Sequencer::has_read_opening_state() {
     opening_state_ = std::make_shared<std::optional<OpeningState>>();
     parts_.thread.run_async(
         parts_.apply_executor,
-        [&storage = parts_.storage,
+        [&storage = parts_.storage, &list_logged_locks = parts_.hooks.list_logged_locks,
          &freeze = parts_.options.timestamp_freeze]() -> absl::StatusOr<OpeningState> {
           const std::shared_ptr<const Snapshot> snapshot = storage.get_snapshot();
-          QUORATE_DECLARE_OR_RETURN(locks, read_stored_locks(*snapshot));
+          QUORATE_DECLARE_OR_RETURN(stored_locks, read_stored_locks(*snapshot));
+          OpeningLocks locks{std::move(stored_locks),
+                             list_logged_locks ? list_logged_locks() : std::vector<QueuedLock>()};
           if (!freeze) {
             return OpeningState{std::move(locks)};
           }

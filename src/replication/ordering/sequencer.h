@@ -11,6 +11,7 @@
 #include "replication/options.h"
 #include "replication/ordering/entry_orderer.h"
 #include "replication/protocol_thread.h"
+#include "replication/replica.h"
 #include "storage/storage.h"
 
 namespace quorate {
@@ -28,6 +29,8 @@ class Sequencer {
     Executor& apply_executor;
     const LagMeter& lag_meter;
     const AbsenceTracker& absences;
+    // For those of the locks.
+    ReplicaHooks& hooks;
   };
 
   // `handle_forwarded_requests` may be empty, and outlives the sequencer.
@@ -43,6 +46,11 @@ class Sequencer {
   [[nodiscard]] std::optional<MonotonicTime> order_submissions(const StorageState& applied_state,
                                                                Duration batch_interval);
 
+  // As LockService::take_grant_notices().
+  [[nodiscard]] std::map<BootId, GrantNotice> take_grant_notices() {
+    return orderer_ ? orderer_->take_grant_notices() : std::map<BootId, GrantNotice>();
+  }
+
   [[nodiscard]] Epoch get_epoch() const { return opening_position_.epoch; }
   // True if every quorum has a peer that lags too much to be synced.
   [[nodiscard]] bool is_blocked_by_peers() const;
@@ -53,9 +61,9 @@ class Sequencer {
     std::size_t byte_count = 0;
   };
 
-  // What the orderer needs from the storage.
+  // What the orderer needs from the applied log.
   struct OpeningState {
-    StoredLocks locks;
+    OpeningLocks locks;
     bool is_timestamp_frozen = false;
   };
 

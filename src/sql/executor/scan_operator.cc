@@ -615,7 +615,7 @@ class VirtualScanOperator final : public Operator {
     const VirtualRowProducer produce_rows =
         relation.sequence ? make_sequence_row_producer(*relation.sequence) : relation.row_producer;
     StatementContext& context = instance.get_context();
-    context.transaction->record_untracked_access();
+    context.transaction->record_untraced_read();
     // A cursor lists the schema as of its view.
     const Catalog* planned = instance.get_body().catalog.get();
     const ScopedAssignment view_catalog(

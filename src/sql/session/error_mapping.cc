@@ -32,7 +32,7 @@ SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catal
                       : ".";
   if (conflict.key == lost_lock_key) {
     error.detail =
-        "A lock of the transaction ended when the sequencer changed or this node was unreachable.";
+        "A lock of the transaction ended when this node or the sequencer failed to respond.";
   }
   error.hint = "Nothing was written. Retry the transaction.";
   if (conflict.is_key_hot && !error.table_name.empty()) {

@@ -142,7 +142,7 @@ Value estimate_relation_size(const FunctionCall& call) {
   if (table == nullptr) {
     return {};
   }
-  get_context(call).transaction->record_untracked_access();
+  get_context(call).transaction->record_untraced_read();
   std::uint64_t byte_count = 0;
   for (const Index& index : table->indexes) {
     const bool is_clustered = &index == &table->get_clustered_index();

@@ -262,8 +262,7 @@ Value set_value(const FunctionCall& call) {
   if (call.context.record_effect) {
     call.context.record_effect(Effect::sequence_assignment);
   }
-  // The next holder of a lost lock could overwrite this position, which is not certified.
-  context.transaction->record_untracked_access();
+  context.transaction->record_untraced_read();
   SequenceReset reset;
   const SequenceNumber entry =
       commit_separately(session.get_service().get_transaction_manager(), sequence, context,

@@ -14,7 +14,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "transaction/locks/key_versions.h"
 #include "transaction/locks/lock_handle.h"
 
 namespace quorate {
@@ -26,8 +25,6 @@ struct HeldLock {
   std::unique_ptr<LockHandle> handle;
   // What the transaction relies on.
   LockRequest request;
-  // Set for rows that may be locked again if the lock is lost.
-  std::optional<KeyVersions> granted_versions;
   // Empty unless the lock is inherited: an earlier run of the running statement has taken it. For
   // each interval, the position at which this run began to use it, or one of two special values.
   std::vector<std::uint64_t> use_positions;

@@ -88,11 +88,8 @@ void TransactionLocks::release_inherited_locks(LockRequest* request) {
     if (requester_.wait_for_decision(*handle) != LockState::granted) {
       continue;
     }
-    const std::optional<KeyVersions> versions =
-        lock.granted_versions ? std::optional(read_latest_versions(*part)) : std::nullopt;
     // Otherwise the keys may have had another holder in between.
     if (lock.handle->is_granted()) {
-      lock.granted_versions = versions;
       held_locks_.narrow_lock(lock, std::move(handle), *std::move(part));
     }
   }

@@ -53,98 +53,14 @@ void TransactionLocks::visit_required_locks(absl::FunctionRef<void(LockHandle&)>
 void TransactionLocks::throw_if_lock_lost() {
   const std::uint64_t loss_count = transaction_.services.lock_client.get_loss_count();
   if (loss_count != checked_loss_count_) {
-    if (transaction_.is_in_statement() || !reacquire_lost_locks()) {
-      visit_required_locks([this](const LockHandle& handle) {
-        if (!handle.is_granted() &&
-            transaction_.isolation_level == IsolationLevel::read_committed) {
-          transaction_.request_retry(RetryReason::changed_rows);
-        }
-        throw_if_lock_failed(handle.get_ticket().state);
-      });
-    }
+    visit_required_locks(
+        [](const LockHandle& handle) { throw_if_lock_failed(handle.get_ticket().state); });
     checked_loss_count_ = loss_count;
   }
 }
 
-bool TransactionLocks::reacquire_lost_locks() {
-  if (has_unrecorded_search_ ||
-      (deferred_write_locks_ && !deferred_write_locks_->get_locks().empty())) {
-    return false;
-  }
-  // The locks of a discarded run protect nothing, and would precede older ones in the lock order.
-  if (std::ranges::any_of(held_locks_.get_locks(),
-                          [](const auto& entry) { return !entry.second.handle->is_granted(); })) {
-    erase_unused_locks();
-  }
-  std::vector<HeldLock*> lost_locks;
-  for (auto& [position, lock] : held_locks_.get_locks()) {
-    if (!lock.handle->is_granted()) {
-      if (lock.request.kind != LockKind::modification && !lock.granted_versions) {
-        return false;
-      }
-      lost_locks.push_back(&lock);
-    }
-  }
-  if (lost_locks.empty()) {
-    return false;
-  }
-  std::vector<std::unique_ptr<LockHandle>> handles;
-  handles.reserve(lost_locks.size());
-  for (const HeldLock* lock : lost_locks) {
-    handles.push_back(requester_.submit_request({lock->request, LockWaitPolicy::no_wait}));
-  }
-  for (std::size_t index = 0; index < lost_locks.size(); ++index) {
-    const HeldLock& lock = *lost_locks[index];
-    // A wait under later locks would deadlock with a block that uses the same order.
-    if (index < handles.size() &&
-        requester_.wait_for_decision(*handles[index]) == LockState::unavailable) {
-      handles.resize(index);
-    }
-    if (index == handles.size()) {
-      handles.push_back(requester_.submit_request({lock.request}));
-    }
-    // A deadlock, too, means that another transaction has taken one of the rows.
-    if (requester_.wait_for_decision(*handles[index]) != LockState::granted ||
-        (lock.granted_versions && read_latest_versions(lock.request) != lock.granted_versions)) {
-      throw_if_lock_failed(LockState::lost);
-    }
-  }
-  const std::shared_ptr<const Snapshot> latest = transaction_.get_latest_snapshot();
-  grant_sequence_number_ = latest->get_sequence_number();
-  transaction_.lacks_grants = transaction_.lacks_holder_commits = true;
-  contended_position_ = 0;
-  transaction_.pending_refresh = std::max(transaction_.pending_refresh, PendingRefresh::optional);
-  if (write_dependencies_) {
-    write_dependencies_->validate_statements(*latest, /*includes_locked=*/true);
-  }
-  // Another holder may have left the locked keys unchanged, and written what they protect.
-  transaction_.revalidate_reads(*latest);
-  // Last, so that an interrupted validation leaves the locks lost.
-  for (std::size_t index = 0; index < handles.size(); ++index) {
-    lost_locks[index]->handle = std::move(handles[index]);
-  }
-  return true;
-}
-
-KeyVersions TransactionLocks::read_latest_versions(const LockRequest& request) const {
-  const std::shared_ptr<const Snapshot> latest = transaction_.get_latest_snapshot();
-  KeyVersions versions;
-  for (const KeyInterval& interval : request.intervals) {
-    versions.add_version(read_row(*latest, interval.begin, nullptr));
-  }
-  // This mode permits updates.
-  if (request.mode == LockMode::row_share) {
-    versions.latest_commit = {};
-  }
-  return versions;
-}
-
 void TransactionLocks::add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request) {
   HeldLock lock{std::move(handle), std::move(request)};
-  if (transaction_.isolation_level == IsolationLevel::read_committed &&
-      lock.request.intervals.front().is_single_key()) {
-    lock.granted_versions = read_latest_versions(lock.request);
-  }
   // An optimistic transaction references a parent without a lock.
   if (transaction_.isolation_level == IsolationLevel::read_committed &&
       lock.request.mode == LockMode::exclusive &&
@@ -383,7 +299,6 @@ bool TransactionLocks::lock_unlocked_writes(bool is_for_commit) {
 }
 
 bool TransactionLocks::lock_writes_before_search() {
-  has_unrecorded_search_ |= get_request_count() > 0;
   if (!lock_unlocked_writes(/*is_for_commit=*/false)) {
     return false;
   }
@@ -418,7 +333,7 @@ void TransactionLocks::prepare_view_change() {
 
 void TransactionLocks::validate_unlocked_writes() const {
   if (write_dependencies_) {
-    write_dependencies_->validate_statements(*transaction_.snapshot, /*includes_locked=*/false);
+    write_dependencies_->validate_statements(*transaction_.snapshot);
   }
 }
 
@@ -810,12 +725,12 @@ bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
                   .staged_keys = std::move(staged_keys),
                   .referenced_rows = std::move(referenced_rows)};
   visit_required_locks([&claim](LockHandle& handle) {
-    claim.required_numbers.push_back(handle.get_number());
+    claim.require_grant(handle.get_number(), handle.get_ticket().get_grant_epoch());
     handle.stop_reporting_loss();
   });
   claim.released_numbers = claim.required_numbers;
   for (const auto& [key, lock] : requester_.get_session().advisory_locks_) {
-    claim.required_numbers.push_back(lock.handle->get_number());
+    claim.require_grant(lock.handle->get_number(), lock.handle->get_ticket().get_grant_epoch());
   }
   for (const auto& handle : implicit_locks_.get_handles()) {
     claim.released_numbers.push_back(handle->get_number());

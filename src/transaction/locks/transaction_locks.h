@@ -60,8 +60,7 @@ class TransactionLocks {
   TransactionLocks(const TransactionLocks&) = delete;
   TransactionLocks& operator=(const TransactionLocks&) = delete;
 
-  // Throws ConflictError if this node knows that a lock of the transaction has ended. At READ
-  // COMMITTED, it first tries reacquire_lost_locks(), or within a statement, a retry.
+  // Throws ConflictError if this node knows that a lock of the transaction has ended.
   void throw_if_lock_lost();
 
   // Call before the writes that allocate the identifier in `prefix`. See UncommittedKeys.
@@ -203,10 +202,6 @@ class TransactionLocks {
            implicit_locks_.get_rekeyed_rows().get_memory_size() +
            (write_dependencies_ ? write_dependencies_->get_memory_size() : 0);
   }
-  // Call between statements. Requests the lost locks again, and throws ConflictError if anything
-  // that the transaction has read, written or locked has changed. Returns false unless locks were
-  // lost and all of them lock rows at READ COMMITTED.
-  [[nodiscard]] bool reacquire_lost_locks();
   // Call before the commit. Throws ConflictError if a key that was written without a lock has
   // changed before the current snapshot.
   void validate_unlocked_writes() const;
@@ -241,7 +236,6 @@ class TransactionLocks {
   [[nodiscard]] TableKeyLock make_table_key_lock(std::shared_ptr<LockHandle> handle);
   [[nodiscard]] WriteDependencies& get_write_dependencies();
   [[nodiscard]] DeferredWriteLocks& get_deferred_write_locks();
-  [[nodiscard]] KeyVersions read_latest_versions(const LockRequest& request) const;
   void add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request);
   // Returns null if the lock is unavailable.
   [[nodiscard]] std::unique_ptr<LockHandle> request_lock(LockAcquisition acquisition);
@@ -309,8 +303,6 @@ class TransactionLocks {
   std::exception_ptr shared_error_;
   // lock_due_writes() has had a grant since lock_statement_writes().
   bool has_due_grant_ = false;
-  // A SKIP LOCKED search that no read-set has recorded relies on the locks before it.
-  bool has_unrecorded_search_ = false;
   // For wait_before_retry().
   std::optional<std::string> removed_key_;
   // Precedes every lock that has set lacks_holder_commits.

@@ -348,12 +348,12 @@ void WriteDependencies::add_statement(Statement statement) {
   statements_.push_back(std::move(statement));
 }
 
-void WriteDependencies::validate_statements(const Snapshot& later, bool includes_locked) const {
+void WriteDependencies::validate_statements(const Snapshot& later) const {
   // The client has seen what an undone statement read, and no read-set has its written keys.
-  const bool includes_undone = includes_locked || transaction_.writes.has_catalog_writes();
+  const bool includes_undone = transaction_.writes.has_catalog_writes();
   for (const Statement& statement : statements_) {
     // A comparison of snapshots does not show the removal of an absent key by another writer.
-    if (!includes_locked && statement.has_unlocked_keys) {
+    if (statement.has_unlocked_keys) {
       const auto certify_range = [this](const KeyInterval& range) {
         transaction_.reads.add({ReadKind::range, range.begin, range.end});
       };
@@ -365,12 +365,10 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
         statement.snapshot_sequence_number == later.get_sequence_number()) {
       continue;
     }
-    if (!(is_undone(transaction_.writes, statement) ? includes_undone
-                                                    : includes_locked || lacks_locks)) {
+    if (!(is_undone(transaction_.writes, statement) ? includes_undone : lacks_locks)) {
       continue;
     }
-    if (auto key = find_changed_key(statement, later,
-                                    includes_locked || statement.has_unlocked_searches)) {
+    if (auto key = find_changed_key(statement, later, statement.has_unlocked_searches)) {
       throw ConflictError(*std::move(key), {}, statement.snapshot_sequence_number);
     }
   }

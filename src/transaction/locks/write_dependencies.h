@@ -16,6 +16,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "transaction/locks/held_locks.h"
+#include "transaction/locks/key_versions.h"
 #include "transaction/running_transaction.h"
 
 namespace quorate {
@@ -113,9 +114,9 @@ class WriteDependencies {
                                                             const Snapshot& later,
                                                             bool includes_searches) const;
   void add_statement(Statement statement);
-  // Throws ConflictError if a dependency of an added statement has changed in `later`.
-  // Without `includes_locked`, the commit follows and certifies the searches that no lock guards.
-  void validate_statements(const Snapshot& later, bool includes_locked) const;
+  // Call before the commit, which certifies the searches that no lock guards. Throws ConflictError
+  // if an unlocked dependency of an added statement has changed in `later`.
+  void validate_statements(const Snapshot& later) const;
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
 
  private:

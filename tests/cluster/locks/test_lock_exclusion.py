@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from disk_damage import mount_freezable_disk
 from node_operations import get_sequencer_and_followers, restart_until_synced
-from outcomes import SUCCESS, poll_until, try_execute
+from outcomes import RETRYABLE, SUCCESS, poll_until, try_execute
 from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 from sql_workloads import FEATURE_NOT_SUPPORTED, JOBS_SCHEMA
 
@@ -127,7 +127,7 @@ def test_for_update_returns_to_one_client_at_a_time(start_cluster, delay_s):
     cluster = start_cluster(emulate_network=True)
     cluster.execute_setup(*JOBS_SCHEMA)
     cluster.set_network("--round-trip-ms", "100")
-    time.sleep(4)  # A new cluster may move its sequencer, which would end all row locks.
+    time.sleep(4)  # A new cluster may move its sequencer.
     _, *followers = get_sequencer_and_followers(cluster)
     first_client, second_client = map(cluster.open_connection, followers)
     assert try_lock(first_client, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE")
@@ -135,19 +135,13 @@ def test_for_update_returns_to_one_client_at_a_time(start_cluster, delay_s):
     assert not try_lock(second_client, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE")
 
 
-def test_statement_fails_if_it_loses_a_lock_while_it_waits_for_another(start_cluster):
-    cluster = start_cluster()
-    cluster.execute_setup(
+def test_statement_fails_if_it_loses_a_lock_while_it_waits_for_another(sessions):
+    sessions.create_schema(
         "CREATE TABLE docks (id int PRIMARY KEY); INSERT INTO docks VALUES (1), (2)"
     )
-    sequencer, follower, _ = get_sequencer_and_followers(cluster)
-    holder, waiter = cluster.open_connection(follower), cluster.open_connection(follower)
-    holder.execute("BEGIN; SELECT FROM docks WHERE id = 2 FOR UPDATE")
-    with ThreadPoolExecutor(1) as executor:
-        locking = executor.submit(try_execute, waiter, "BEGIN; TABLE docks ORDER BY id FOR UPDATE")
-        query = "SELECT FROM pg_locks WHERE NOT granted"
-        assert poll_until(
-            lambda: locking.done() or cluster.try_execute(follower, query).message == "SELECT 1", 30
-        )
-        cluster.send_signal(sequencer, signal.SIGKILL)
-    assert locking.result().sqlstate == "40001"
+    holder = sessions.open_connection(1, "BEGIN; SELECT FROM docks WHERE id = 2 FOR UPDATE")
+    locking = sessions.start_blocked_statement(
+        sessions.open_connection(0), "BEGIN; TABLE docks ORDER BY id FOR UPDATE", holder
+    )
+    sessions.end_row_locks()
+    assert locking.result().sqlstate in RETRYABLE

@@ -372,7 +372,7 @@ def test_large_change_commits_beside_small_writes(shared_cluster: Cluster, state
     assert node.execute_sql("SELECT sum(n) FROM items") == [(sum(row_counts.result()),)]
 
 
-def test_change_of_sequencer_ends_row_locks_and_keeps_advisory_locks(cluster: Cluster) -> None:
+def test_change_of_sequencer_keeps_row_locks_and_advisory_locks(cluster: Cluster) -> None:
     create_items(cluster)
     sequencer = cluster.find_sequencer()
     node, other_node = (node for node in cluster.nodes if node is not sequencer)
@@ -382,9 +382,10 @@ def test_change_of_sequencer_ends_row_locks_and_keeps_advisory_locks(cluster: Cl
     begin_with_lock(holder, LOCK_FIRST)
     result = start_waiting(observer, waiter, f"BEGIN; {LOCK_FIRST}")
     sequencer.kill_process()
+    observer.execute("INSERT INTO loads DEFAULT VALUES")
+    assert not result.done()
+    holder.execute("COMMIT")
     result.result()
-    with pytest.raises(errors.SerializationFailure, match="A lock of the transaction ended"):
-        holder.execute("INSERT INTO loads DEFAULT VALUES; COMMIT")
     waiter.execute(f"{INCREMENT}; COMMIT")
     assert not fetch_value(observer, "SELECT pg_try_advisory_lock(7)")
     advisory_holder.execute(INCREMENT)

@@ -161,7 +161,7 @@ def test_large_insert_blocks_nobody_and_commits_no_duplicate(connections, key, s
     assert try_execute(loader, "COMMIT").sqlstate == sqlstate
 
 
-# By name: a block's statement, and a write that invalidates it. {0} is the case's own key.
+# By name: a block's statement, and a write that must wait for it. {0} is the case's own key.
 FAILOVER_CASES = {
     "updated_row": (
         "UPDATE docks SET n = 1 WHERE id = {0}",
@@ -181,27 +181,22 @@ FAILOVER_CASES = {
 }
 
 
-def test_block_takes_its_locks_again_after_change_of_sequencer(cluster):
+def test_block_keeps_its_locks_through_a_failover(cluster):
     sequencer, node = cluster.find_sequencer(), cluster.find_follower()
     (writer,) = open_connections(cluster, [node])
     writer.execute("INSERT INTO docks SELECT generate_series(10, 99)")
-    cases = [
-        (name, is_changed, ending)
-        for name in FAILOVER_CASES
-        for is_changed in (False, True)
-        for ending in ("COMMIT", "TABLE loads; COMMIT")
-    ]
-    blocks = {}
-    for key, case in enumerate(cases, start=10):
-        blocks[case] = node.open_connection()
-        blocks[case].execute(f"{BEGIN}; {FAILOVER_CASES[case[0]][0].format(key)}")
+    blocks = []
+    for key, (statement, _) in enumerate(FAILOVER_CASES.values(), start=10):
+        blocks.append(node.open_connection())
+        blocks[-1].execute(f"{BEGIN}; {statement.format(key)}")
+    # Waits until the grants are stable.
+    writer.execute("TABLE pg_locks")
     sequencer.kill_process()
-    for key, (name, is_changed, _) in enumerate(cases, start=10):
-        if is_changed:
-            writer.execute(FAILOVER_CASES[name][1].format(key))
+    writer.execute("SET lock_timeout = '100ms'")
 
-    sqlstates = {case: try_execute(block, case[2]).sqlstate for case, block in blocks.items()}
-    assert sqlstates == {case: "40001" if case[1] else SUCCESS for case in cases}
+    for key, (name, (_, write)) in enumerate(FAILOVER_CASES.items(), start=10):
+        assert try_execute(writer, write.format(key)).sqlstate == "55P03", name
+    assert {try_execute(block, "TABLE loads; COMMIT").message for block in blocks} == {"COMMIT"}
 
 
 def test_pgbench_fails_no_transaction(shared_cluster):

@@ -1,27 +1,21 @@
 """A READ COMMITTED block whose lock has ended must not overwrite another commit."""
 
-import contextlib
-
-import psycopg
 import pytest
+from outcomes import try_execute
 
 UPDATE = "UPDATE counters SET n = n + 1 WHERE id = 1"
 
 
 @pytest.mark.parametrize("case", ["publication", "notification", "control"])
-def test_block_loses_no_update_after_a_change_of_the_sequencer(cluster, case):
-    node = cluster.find_follower()
-    node.execute_sql("CREATE TABLE counters (id int PRIMARY KEY, n int)")
-    node.execute_sql("INSERT INTO counters VALUES (1, 0)")
-    if case == "publication":
-        node.execute_sql("CREATE PUBLICATION changes FOR TABLE counters")
-    with node.open_connection() as connection:
-        connection.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
-        connection.execute(UPDATE + " RETURNING pg_notify('c', '')" * (case == "notification"))
-        cluster.run_command("sequencer", "move", "--node", node.name)
-        node.execute_sql(f"SET lock_timeout = '10s'; {UPDATE}")
-        commit_count = 1
-        with contextlib.suppress(psycopg.errors.SerializationFailure):
-            connection.execute("COMMIT")
-            commit_count += 1
-    assert node.execute_sql("SELECT n FROM counters") == [(commit_count,)]
+def test_block_loses_no_update_after_its_lock_has_ended(sessions, case):
+    sessions.create_schema(
+        "CREATE TABLE counters (id int PRIMARY KEY, n int); INSERT INTO counters VALUES (1, 0);"
+        + "CREATE PUBLICATION changes FOR TABLE counters" * (case == "publication")
+    )
+    block = sessions.begin_block(
+        0, UPDATE + " RETURNING pg_notify('c', '')" * (case == "notification")
+    )
+    sessions.end_row_locks()
+    sessions.open_connection(1, UPDATE)
+    assert try_execute(block, "COMMIT").sqlstate == "40001"
+    assert sessions.fetch_rows("SELECT n FROM counters") == [(1,)]

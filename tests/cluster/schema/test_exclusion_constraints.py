@@ -71,21 +71,17 @@ OTHER_WRITES = {
 
 @pytest.mark.parametrize("other_write", OTHER_WRITES)
 @pytest.mark.parametrize("cause", ["lost_lock", "bulk_write"])
-def test_block_without_group_lock_aborts(shared_cluster, cause, other_write):
-    first_node, second_node, _ = shared_cluster.nodes
-    first_node.execute_sql(BOOKINGS)
-    with first_node.open_connection() as first, second_node.open_connection() as second:
-        first.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
-        first.execute(
-            "INSERT INTO slots SELECT n, n, '[10,15)' FROM generate_series(1, %s) n",
-            [10_000 if cause == "bulk_write" else 1],
-        )
-        if cause == "lost_lock":
-            follower_name = shared_cluster.find_follower().name
-            shared_cluster.run_command("sequencer", "move", "--node", follower_name)
-        second.execute(OTHER_WRITES[other_write])
-        with pytest.raises(psycopg.errors.SerializationFailure):
-            first.execute("COMMIT")
+def test_block_without_group_lock_aborts(sessions, cause, other_write):
+    sessions.nodes[0].execute_sql(BOOKINGS)
+    row_count = 10_000 if cause == "bulk_write" else 1
+    first = sessions.begin_block(
+        0, f"INSERT INTO slots SELECT n, n, '[10,15)' FROM generate_series(1, {row_count}) n"
+    )
+    if cause == "lost_lock":
+        sessions.end_row_locks()
+    sessions.open_connection(1, OTHER_WRITES[other_write])
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        first.execute("COMMIT")
 
 
 def test_removal_of_neighbor_aborts_no_block(shared_cluster):

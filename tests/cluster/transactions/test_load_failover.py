@@ -12,7 +12,7 @@ PADDING = "x" * 4000
 CHUNK_ROW_COUNT = 250
 
 
-def test_load_fails_before_end_of_input_after_failover(sessions):
+def test_load_fails_before_end_of_input_after_loss_of_its_lock(sessions):
     sessions.create_schema("CREATE TABLE loaded (id int PRIMARY KEY, padding text)")
     loader = sessions.open_connection(0, "SET statement_timeout = 0")
     observer = sessions.open_connection(0)
@@ -28,7 +28,7 @@ def test_load_fails_before_end_of_input_after_failover(sessions):
         try:
             return observer.execute(query).rowcount > 0
         except psycopg.Error as error:
-            # The node may be catching up with a new sequencer.
+            # The node may be catching up after its pause.
             assert error.sqlstate in RETRYABLE, error
             return None
 

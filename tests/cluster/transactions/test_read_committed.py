@@ -1,8 +1,6 @@
 """READ COMMITTED on lagging nodes, across a change of sequencer, and after an upgrade."""
 
-import pytest
-from cluster import wait_until
-from outcomes import SUCCESS, fetch_value, try_execute
+from outcomes import fetch_value
 from release_upgrades import LAST_TEXT_RELEASE, start_release, upgrade_with_full_stop
 
 BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED"
@@ -51,23 +49,6 @@ def test_each_linearizable_query_sees_acknowledged_commits(create_cluster):
     for value in range(10):
         writer.execute(f"UPDATE t SET v = {value}")
         assert client.execute("SELECT v FROM t", prepare=value % 2 == 0).fetchall() == [(value,)]
-
-
-@pytest.mark.parametrize("is_lock_used", [True, False])
-def test_reads_under_a_lost_row_lock_are_validated(cluster, is_lock_used):
-    node = cluster.find_follower()
-    holder, other = node.open_connection(), node.open_connection()
-    holder.execute("CREATE TABLE trailers AS SELECT 1 AS id; CREATE TABLE loads (ordinal int)")
-    append_load = "SELECT FROM trailers FOR UPDATE; INSERT INTO loads SELECT count(*) FROM loads"
-    holder.execute(f"{BEGIN}; {append_load}")
-    cluster.find_sequencer().kill_process()
-    statement = append_load if is_lock_used else "SELECT FROM trailers FOR UPDATE"
-    wait_until(lambda: try_execute(other, statement).sqlstate == SUCCESS, "the lock is free")
-
-    outcome = try_execute(holder, "COMMIT")
-
-    assert outcome.sqlstate == ("40001" if is_lock_used else SUCCESS)
-    assert other.execute("TABLE loads").fetchall() == [(0,)]
 
 
 def test_upgrade_converts_role_defaults(start_cluster):

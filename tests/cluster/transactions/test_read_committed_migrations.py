@@ -106,21 +106,6 @@ def test_block_without_schema_change_ignores_replaced_table(sessions, change):
     assert try_execute(block, "INSERT INTO old_scans VALUES (2); COMMIT").sqlstate == SUCCESS
 
 
-@pytest.mark.parametrize(
-    "change", [SWAP, RELOAD, "INSERT INTO new_scans VALUES (1)"], ids=["swap", "reload", "control"]
-)
-def test_lost_lock_certifies_storage_of_queried_table(sessions, change):
-    sessions.create_schema(SCHEMA)
-    block = sessions.begin_block(0, "SELECT FROM old_scans FOR UPDATE; TABLE probes")
-    sessions.end_row_locks()
-    sessions.begin_block(0, "SELECT FROM old_scans FOR UPDATE; COMMIT")
-    sessions.open_connection(0, change)
-
-    outcome = try_execute(block, "INSERT INTO old_scans VALUES (2); COMMIT")
-
-    assert outcome.sqlstate == ("40001" if "probes" in change else SUCCESS)
-
-
 def test_migration_indexes_table_that_it_has_queried(sessions):
     """The table is large enough for an online build."""
     sessions.create_schema(f"{SCHEMA} INSERT INTO old_scans SELECT generate_series(2, 50000), 0")

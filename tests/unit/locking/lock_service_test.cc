@@ -20,9 +20,11 @@ class LockServiceTest : public testing::Test {
  protected:
   LockServiceTest() { open_epoch(); }
 
-  void open_epoch() {
+  void open_epoch(std::vector<QueuedLock> logged_locks = {}) {
     service.emplace(stored_locks);
     service->set_members({{BootId{1}, "east"}, {BootId{2}, "west"}});
+    service->inherit_locks(std::move(logged_locks));
+    service->set_epoch(epoch = epoch + 1);
     apply_effects();
     order_commands();
   }
@@ -67,6 +69,18 @@ class LockServiceTest : public testing::Test {
     attach_lock_claim(read_set, claim);
     return service->decide_commit(conflict_index, read_set, mutations, {}, {}).kind;
   }
+  // Returns the ticket after the sequencer's notice, if any, but before its report.
+  Ticket request_early_grant(LockClient& client, LockRequest request, std::uint64_t snapshot = 0) {
+    request.intervals = {KeyInterval::from_keys("r", "r")};
+    Ticket ticket = client.acquire_lock(
+        {.request = std::move(request), .read_set = begin_read_set({{snapshot}})},
+        [](LockState) {});
+    service->execute_command(commands.back().payload, commands.back().boot, conflict_index);
+    for (const auto& [boot, notice] : service->take_grant_notices()) {
+      client.handle_grant_notice(notice);
+    }
+    return ticket;
+  }
   LockClient::SubmitFunction make_submit_function(BootId boot) {
     return [this, boot](std::string payload, absl::AnyInvocable<void(bool)> completion) {
       commands.push_back({boot, std::move(payload), std::move(completion)});
@@ -83,12 +97,13 @@ class LockServiceTest : public testing::Test {
   StoredLocks stored_locks;
   ConflictIndex conflict_index{{}, std::size_t{1} << 20U};
   MonotonicTime current_time;
+  Epoch epoch;
   std::optional<LockService> service;
   LockClient east{1, make_submit_function(BootId{1})};
   LockClient west{2, make_submit_function(BootId{2})};
 };
 
-TEST_F(LockServiceTest, OnlyAdvisoryLocksAndWaitingRequestsOutliveAnEpoch) {
+TEST_F(LockServiceTest, OnlyAdvisoryLocksAndWaitingRequestsOutliveEveryCopyOfTheTable) {
   const Ticket row = acquire_keys(east, "r");
   const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
   const Ticket row_waiter = acquire_keys(west, "r");
@@ -101,6 +116,103 @@ TEST_F(LockServiceTest, OnlyAdvisoryLocksAndWaitingRequestsOutliveAnEpoch) {
   EXPECT_EQ(check_write({.key = "x"}, {{2, 0}, {advisory_waiter->number}}), VerdictKind::locked);
   acquire_keys(west, "b", {{.kind = LockKind::advisory}});
   EXPECT_EQ(stored_locks.size(), 2U);
+}
+
+TEST_F(LockServiceTest, NewSequencerInheritsLocksAndTheOrderOfTheirQueues) {
+  const Ticket holder = acquire_keys(east, "r", {{.owner_number = 1}});
+  const Ticket first_waiter = acquire_keys(west, "r");
+  const Ticket second_waiter = acquire_keys(east, "r", {{.owner_number = 2}});
+  open_epoch(west.list_logged_locks());
+  open_epoch(east.list_logged_locks());
+  LockClaim claim{.owner = {1, 1}, .released_numbers = {holder->number}};
+  claim.require_grant(holder->number, holder->get_grant_epoch());
+  EXPECT_EQ(check_write({.key = "r"}, claim), VerdictKind::commit);
+  apply_effects();
+  EXPECT_EQ(first_waiter->state, LockState::granted);
+  EXPECT_EQ(second_waiter->state, LockState::waiting);
+}
+
+TEST_F(LockServiceTest, CopyWithAGapIsNotInheritedUntilTheNextCompleteReport) {
+  acquire_keys(east, "r");
+  west.handle_log_gap();
+  EXPECT_TRUE(west.list_logged_locks().empty());
+  west.request_listing();
+  order_commands();
+  EXPECT_EQ(west.list_logged_locks().size(), 1U);
+}
+
+TEST_F(LockServiceTest, RowLocksOfANodeThatLeavesWithoutAPromiseEndAtOnce) {
+  const Ticket row = acquire_keys(east, "r");
+  const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
+  const Ticket waiter = acquire_keys(west, "r");
+  open_epoch(west.list_logged_locks());
+  advance_clock(1ms);
+  service->record_promise(BootId{2});
+  service->set_members({});
+  advance_clock(1ms);
+  EXPECT_EQ(row->state, LockState::lost);
+  EXPECT_EQ(advisory->state, LockState::granted);
+  EXPECT_EQ(waiter->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, StoredLocksSupersedeACopyThatLacksTheirReport) {
+  const Ticket holder = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
+  const Ticket waiter = acquire_keys(west, "a", {{.kind = LockKind::advisory}});
+  std::vector<QueuedLock> logged_locks = west.list_logged_locks();
+  east.release_lock(holder->number);
+  order_commands();
+  open_epoch(std::move(logged_locks));
+  ASSERT_EQ(west.list_locks().size(), 1U);
+  EXPECT_EQ(waiter->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, EarlyGrantOutlivesAnEarlierCompleteReport) {
+  const std::string complete_report = encode_lock_report({.is_complete = true});
+  const Ticket ticket = request_early_grant(east, {});
+  ASSERT_TRUE(ticket->is_early);
+  east.handle_marker(complete_report);
+  order_commands();
+  EXPECT_EQ(ticket->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, SecondGrantDoesNotReplaceAnEarlyGrantThatEndedWithItsEpoch) {
+  const Ticket ticket = request_early_grant(east, {});
+  LockClaim claim{{1, 0}};
+  claim.require_grant(ticket->number, ticket->get_grant_epoch());
+  const Command resubmission = std::move(commands.back());
+  commands.clear();
+  open_epoch(west.list_logged_locks());
+  service->execute_command(resubmission.payload, resubmission.boot, conflict_index);
+  EXPECT_EQ(check_write({.key = "r"}, claim), VerdictKind::conflict);
+  apply_effects();
+  order_commands();
+  EXPECT_EQ(ticket->state, LockState::lost);
+  EXPECT_TRUE(west.list_locks().empty());
+}
+
+TEST_F(LockServiceTest, EarlyGrantNeedsASnapshotWithEveryEarlierHolder) {
+  const auto is_early = [this](LockRequest request, std::uint64_t snapshot) {
+    const Ticket ticket = request_early_grant(east, std::move(request), snapshot);
+    order_commands();
+    east.release_lock(ticket->number);
+    order_commands();
+    return ticket->is_early.load();
+  };
+  service->begin_entry({1}, {});
+  EXPECT_TRUE(is_early({.mode = LockMode::share}, 0));
+  EXPECT_TRUE(is_early({.mode = LockMode::share}, 0));
+  EXPECT_FALSE(is_early({.mode = LockMode::exclusive}, 0));
+  EXPECT_TRUE(is_early({.mode = LockMode::exclusive}, 1));
+  service->begin_entry({2}, {});
+  EXPECT_EQ(check_write({.key = "x"}, {.referenced_rows = {"r"}}), VerdictKind::commit);
+  EXPECT_FALSE(is_early({.mode = LockMode::exclusive}, 1));
+  EXPECT_FALSE(is_early({.kind = LockKind::advisory}, 2));
+  EXPECT_FALSE(is_early({.kind = LockKind::modification}, 2));
+  std::string mutations;
+  append_mutation(mutations, {.key = "r"});
+  conflict_index.record(mutations, {3});
+  EXPECT_TRUE(is_early({.mode = LockMode::row_share}, 2));
+  EXPECT_FALSE(is_early({.mode = LockMode::share}, 2));
 }
 
 TEST_F(LockServiceTest, LocksOfAnAbsentNodeEndAfterTheirTimeouts) {
