@@ -56,6 +56,24 @@ def start_system(system, directory):
         subprocess.run([*command, "remove"], check=True)
 
 
+def start_targets(stack, configurations, scale):
+    """Returns a Target for each system, and one by the name of each configuration.
+
+    Until `stack` ends, the systems run and print() writes to the standard error.
+    """
+    directory = stack.enter_context(create_directory())
+    stack.enter_context(contextlib.redirect_stdout(sys.stderr))
+    systems, targets = {}, {}
+    for name in configurations:
+        system, options = CONFIGURATIONS[name]
+        if system not in systems:
+            stack.enter_context(start_system(system, directory / system))
+        endpoints = json.loads((directory / system / "endpoints.json").read_text())
+        systems[system] = Target(directory / system, endpoints, scale)
+        targets[name] = Target(directory / system, endpoints, scale, options)
+    return list(systems.values()), targets
+
+
 def format_results(results):
     rates = " / ".join(f"{result.rate:,.0f}" for result in results)
     failure_count = sum(result.failure_count for result in results)
@@ -94,21 +112,12 @@ def main():
     parser.add_argument("--repeat-count", type=int, default=3)
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
-        directory = stack.enter_context(create_directory())
-        stack.enter_context(contextlib.redirect_stdout(sys.stderr))
-        targets, systems = {}, {}
-        for name in arguments.configurations:
-            system, options = CONFIGURATIONS[name]
-            if system not in systems:
-                stack.enter_context(start_system(system, directory / system))
-            endpoints = json.loads((directory / system / "endpoints.json").read_text())
-            systems[system] = Target(directory / system, endpoints, arguments.scale)
-            targets[name] = Target(directory / system, endpoints, arguments.scale, options)
+        systems, targets = start_targets(stack, arguments.configurations, arguments.scale)
         print_row(["Transactions/s (worst p99)", "Clients", *targets])
         print_row(["---"] * (2 + len(targets)))
         loaded_types = set()
         for workload in (each for each in WORKLOADS if re.search(arguments.filter, each.name)):
-            for target in systems.values() if type(workload) not in loaded_types else []:
+            for target in systems if type(workload) not in loaded_types else []:
                 workload.load_tables(target)
                 target.wait_for_replication()
             loaded_types.add(type(workload))
