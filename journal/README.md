@@ -131,6 +131,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Which processors the log and the storage use](thread-placement.md)
 - [Serving 10,200 connections](client-connections.md)
 - [Client sockets: epoll against io_uring](client-sockets.md)
+- [The TLS library of the SQL port](client-tls.md)
 - [Logins under overload](reconnect-storms.md)
 - [A slow node sends its clients away](slow-nodes.md)
 - [When a stalled node exits](stalled-threads.md)

@@ -1,0 +1,40 @@
+# The TLS library of the SQL port
+
+## Problem
+
+TLS took 13 to 15 us of a write's 153, nearly all of it in OpenSSL 3.0's record layer and not in the cipher. The handshake was also the largest part of a login, which matters
+when a slow node sends thousands of clients away. A record layer of our own [would save 11 us](origin-floor.md#not-adopted), and was ruled out as a second TLS implementation to keep secure.
+
+## Options
+
+A bare server answered 200 bytes with 60 on 680 connections, 5,000 times a second, for an OpenSSL client. All libraries are Debian 12's, the key is P-256, and the machine was shared with compilers.
+These are the medians of seven rounds in which all five ran at once. Single rounds differed by up to 15 us.
+
+| Server | us per request | us per handshake |
+|---|---|---|
+| No TLS | 21.8 | |
+| OpenSSL 3.0 | 31.9 | 3,250 |
+| BoringSSL, as packaged for the Android SDK | 24.6 | 1,650 |
+| wolfSSL 5.5, without read-ahead | 29.3 | 1,650 |
+| GnuTLS 3.7 | 22.0 | 990 |
+
+That noise had hidden the difference [before](origin-floor.md). So one process then served all of three kinds of connections on one processor, alternating every 0.12 s. Each cell has the median window of three runs:
+
+| Server | us per request | us per handshake | Heap per idle connection |
+|---|---|---|---|
+| No TLS | 23.3 / 16.8 / 20.3 | | 0.6 kB |
+| OpenSSL | 35.8 / 27.0 / 30.4 | 3,060 / 2,820 / 2,360 | 18.5 kB |
+| **GnuTLS** | 31.4 / 21.1 / 27.0 | 800 / 700 / 700 | 10.8 kB |
+
+Kernel TLS was not measured, because no kernel here has it. Debian's BoringSSL is a private copy from 2022, whose symbols collide with the OpenSSL that libpq and libcurl load. Debian's Mbed TLS 2.28 lacks TLS 1.3.
+
+## Decision
+
+The SQL port uses GnuTLS. It saves 3.4 to 5.9 us per request, or 4 to 7 per write, and over two thirds of a handshake. Half of the record layer's cost remains.
+
+OpenSSL still verifies a client's certificates, after the handshake has proved possession of the key, so that the rules for chains, purposes and revocation do not change. The peer port stays on
+OpenSSL: its handshakes are rare, and its datagrams use only the cipher.
+
+GnuTLS reads a record's header and body separately. Without a read-ahead buffer that is one more system call per request.
+
+The new tests of key types also ran against the OpenSSL build. It refused client certificates with P-384 and P-521 keys under TLS 1.2, because it applied the list of key exchange groups to them.
