@@ -76,6 +76,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Large transactions](large-transactions.md)
 - [Locks beside hot counters](local-replay.md)
 - [Replay](replay.md)
+- [Reports](reports.md)
 - [Replay of routines and triggers](replay-of-routines.md)
 - [Locks](locks.md)
 - [Queues for keys and for ranges](lock-queues.md)

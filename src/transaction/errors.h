@@ -43,6 +43,8 @@ class ConflictError : public TransactionError {
   bool is_key_hot = false;
   // The writes had already been replicated, in fragments.
   bool was_staged = false;
+  // Its implicit lock has ended because other writers had waited too long for it.
+  bool has_exceeded_wait_budget = false;
 };
 
 // A lock was not granted. Unlike most others, this error ends only the statement.

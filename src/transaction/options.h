@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include <absl/container/inlined_vector.h>
 
@@ -41,6 +42,8 @@ enum class ReadIntent : std::uint8_t {
   // The search of SKIP LOCKED. At READ COMMITTED, if a lock precedes its view, it is validated
   // like the reads of an earlier query. Otherwise as `uncertified`.
   skipping_search,
+  // As `plain`, except within a SourceReadScope.
+  source,
 };
 
 // Which of the transaction's own writes a read sees.
@@ -161,6 +164,17 @@ using CommandId = std::uint32_t;
 inline constexpr CommandId no_command = 0;
 using CommandList = absl::InlinedVector<CommandId, 16>;
 
+// Numbers the input rows of a batch, from 1. See CommandTrace::begin_batch().
+using BatchRowId = std::uint32_t;
+inline constexpr BatchRowId no_batch_row = 0;
+
+// What ReplayExecutor needs to run some rows of a batch: `command`, followed by their inputs.
+struct EncodedBatch {
+  std::string command;
+  // Row n has index n - 1.
+  std::vector<std::string> row_inputs;
+};
+
 // The layer that runs commands, as a commit sees it.
 class CommandEncoder {
  public:
@@ -171,6 +185,8 @@ class CommandEncoder {
   [[nodiscard]] virtual ClusterVersion get_replay_version(const CommandList& /*commands*/) const {
     return latest_cluster_version;
   }
+  // As encode_commands(), for the command that has begun a batch.
+  virtual std::optional<EncodedBatch> encode_batch(CommandId /*command*/) { return std::nullopt; }
 };
 
 // The same layer, as a refresh of the snapshot sees it.
@@ -190,6 +206,8 @@ enum class ReplayPolicy : std::uint8_t {
   // Also after a conflict.
   if_hot_or_conflicting,
   always,
+  // For tests: as `always`, and every other row of a batch counts as changed.
+  always_with_rows,
 };
 
 struct CommitOptions {

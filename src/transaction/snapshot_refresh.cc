@@ -146,6 +146,10 @@ bool Transaction::refresh_for_retry(RetryReason reason) {
   try {
     return state.refresh_snapshot() && !is_optional;
   } catch (const ConflictError& conflict) {
+    if (reason == RetryReason::long_statement) {
+      // The statement keeps its snapshot, which earlier statements have read.
+      return false;
+    }
     if (!is_optional) {
       state.record_conflict(conflict);
       throw;

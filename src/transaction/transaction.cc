@@ -360,6 +360,10 @@ CommandId Transaction::begin_traced_command() {
   return state_->trace.is_enabled() ? state_->trace.begin_command() : no_command;
 }
 
+CommandTrace& Transaction::get_trace() {
+  return state_->trace;
+}
+
 CommandId Transaction::find_last_outdated_reader(const CommandList& replayed_commands) const {
   return state_->trace.find_last_outdated_reader(replayed_commands);
 }
@@ -433,10 +437,7 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   state.record_cursor_ranges();
   // A migration's queries decide which rows it converts before it drops their old form.
   // A serializable transaction has such reads from its cursors.
-  const bool is_migration =
-      state.certifies_queries ||
-      (state.writes.has_catalog_writes() &&
-       (state.catalog_merger == nullptr || state.catalog_merger->has_permanent_changes(state)));
+  const bool is_migration = state.certifies_queries || state.has_permanent_catalog_writes();
   if (is_migration ||
       (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);

@@ -21,6 +21,7 @@
 
 namespace quorate {
 
+class CommandTrace;
 class KeyIntervalSet;
 class RowDeadlines;
 struct TransactionServices;
@@ -256,6 +257,7 @@ class Transaction {
   // second is then not called, if the transaction cannot be replayed.
   [[nodiscard]] CommandId begin_traced_command();
   void end_traced_command(bool is_replayable);
+  [[nodiscard]] CommandTrace& get_trace();
   // See CommandTrace.
   [[nodiscard]] CommandId find_last_outdated_reader(const CommandList& replayed_commands) const;
   void record_untraced_read();
@@ -315,6 +317,8 @@ class Transaction {
   friend class BulkInserter;
   friend class CatalogMerge;
   friend class ReadView;
+  friend class ReportCommit;
+  friend class SourceReadScope;
   friend class StatementFrame;
 
   std::unique_ptr<State> state_;

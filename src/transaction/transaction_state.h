@@ -62,6 +62,9 @@ struct Transaction::State final : RunningTransaction {
 
   // Returns the set that records a read with `intent` now, or null.
   [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
+    if (intent == ReadIntent::source) [[unlikely]] {
+      return select_source_read_set();
+    }
     if (intent == ReadIntent::uncertified || intent == ReadIntent::skipping_search ||
         (skips_plain_reads && intent == ReadIntent::plain && !is_view_under_lock())) {
       return nullptr;
@@ -94,6 +97,7 @@ struct Transaction::State final : RunningTransaction {
     }
     return &reads;
   }
+  [[nodiscard]] ReadSet* select_source_read_set();
   // At READ COMMITTED, the set for a query's reads in the current view.
   [[nodiscard]] ReadSet& get_query_reads() {
     const ReadView* view = get_view();
@@ -228,6 +232,8 @@ struct Transaction::State final : RunningTransaction {
   absl::InlinedVector<Cursor::State*, 4> cursors;
   // The running statement's certified reads, once the transaction has been validated often.
   std::unique_ptr<DetachedReadSet> statement_reads;
+  // That of the SourceReadScope, or null.
+  ReadSet* source_reads = nullptr;
   std::uint32_t full_validation_count = 0;
   CommandId replayed_command_count = 0;
   // The last charge of `writes` to write_memory, or their spill, has failed.

@@ -31,6 +31,15 @@ struct QueryMemoryPool {
   std::atomic<std::size_t> worker_byte_count = 0;
 };
 
+// The tables that the statements of one transaction were to change or lock, even if they found no
+// row or were rolled back. See sql/session/report_transactions.h.
+struct WriteTargets {
+  bool has_temporary_table = false;
+  bool has_permanent_table = false;
+  // A statement has read its source on a snapshot that included every acknowledged commit.
+  bool has_current_source = false;
+};
+
 // What planning and running a statement use. The session owns everything that it points to, keeps
 // one context per connection, and updates it before each statement. Not thread-safe.
 struct StatementContext : ExecutionIdentity {
@@ -74,6 +83,7 @@ struct StatementContext : ExecutionIdentity {
   bool can_refresh_snapshot = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.
   bool needs_read_validation = false;
+  WriteTargets write_targets;
   // Bytes that one statement may materialize.
   std::size_t memory_limit = std::size_t{256} << 20U;
   // The background threads that one scan may use.

@@ -7,6 +7,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/long_write.h"
 #include "sql/schema_change/existing_rows.h"
 #include "sql/table/sequences.h"
 #include "sql/table/write_plan.h"
@@ -318,6 +319,12 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
   set_table_options(ddl, table->oid, QUORATE_NODES(into, options));
   if (into.skip_data != 0) {
     return std::nullopt;
+  }
+  const bool is_temporary = is_temporary_schema(ddl.catalog, table->schema_oid);
+  ddl.context.write_targets.has_temporary_table |= is_temporary;
+  if (ddl.context.routine_depth == 0 && !ddl.context.write_targets.has_permanent_table &&
+      !plan->body->required_privileges.empty() && (is_temporary || options.is_first_statement)) {
+    request_current_source(ddl.context);
   }
   return fill_table(ddl, ddl.catalog.get_relation(table->oid), plan, options.parameters);
 }

@@ -73,6 +73,8 @@ struct UtilityOptions {
   // validation or rewrite on a large table then continues online, in
   // SchemaSession::finish_commit().
   bool is_only_statement = false;
+  // No earlier statement of the transaction has used its snapshot.
+  bool is_first_statement = false;
   // For the query of CREATE TABLE AS or SELECT INTO. Without values, the types are ignored.
   std::span<const Type> parameter_types;
   std::span<const Value> parameters;

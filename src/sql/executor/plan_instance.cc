@@ -5,6 +5,7 @@
 
 #include "common/assert.h"
 #include "sql/executor/explain.h"
+#include "sql/executor/long_write.h"
 #include "sql/executor/parallel_scan.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/expression/constant_folding.h"
@@ -83,6 +84,9 @@ PlanInstance::PlanInstance(const Plan& plan)
       parameters_(plan.parameter_types.size()),
       buffered_rows_(*this, plan.columns.size()),
       output_values_(body_.outputs.size()) {
+  if (is_writing_) {
+    write_targets = find_write_targets(body_);
+  }
   create_subqueries();
   root_ = &create_operator(*body_.root);
 }
@@ -227,7 +231,20 @@ void PlanInstance::require_current_snapshot() const {
   }
 }
 
+bool PlanInstance::is_source_scan(const ScanNode& scan) const {
+  const Slot slot = scan.table->get_root_slot();
+  const auto* modify = body_.root->find_details<ModifyNode>();
+  return std::ranges::count(target_slots, slot) == 0 ||
+         (modify != nullptr && modify->old_row_slot == slot && !scan.has_unique_key());
+}
+
+bool PlanInstance::has_source_scan() const {
+  return std::ranges::any_of(table_scans,
+                             [this](const ScanNode* scan) { return is_source_scan(*scan); });
+}
+
 void PlanInstance::run_to_completion() {
+  LongWriteScope long_write(*this);
   if (!skip_locked_slots.empty()) {
     skip_locked_intent = context_->transaction->prepare_skipping_search();
     // SKIP LOCKED may need this retry later, when setval has forbidden it.
@@ -252,6 +269,7 @@ void PlanInstance::run_to_completion() {
       get_common_table_store(*table).finish_writes();
     }
   }
+  long_write.finish_scans();
   modifications.finish_statement(*context_);
   context_->confirm_statement();
 }

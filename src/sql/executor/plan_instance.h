@@ -94,6 +94,9 @@ class PlanInstance final : public ExecutionState {
   // For a search with SKIP LOCKED. Retries the statement unless the snapshot includes every commit
   // from before it, or the search is certified.
   void require_current_snapshot() const;
+  // Whether `scan` may read rows that the plan neither changes nor locks.
+  [[nodiscard]] bool is_source_scan(const ScanNode& scan) const;
+  [[nodiscard]] bool has_source_scan() const;
 
   Frame frame;
   MemoryAccount memory;
@@ -107,6 +110,12 @@ class PlanInstance final : public ExecutionState {
   ReadIntent skip_locked_intent = ReadIntent::plain;
   // Rows read from storage, with seeks weighted by their cost.
   std::uint64_t storage_work = 0;
+  // These four are for LongWriteScope. A source scan calls request_current_source() once
+  // storage_work has reached the first.
+  std::uint64_t long_write_work = UINT64_MAX;
+  bool has_source_scope = false;
+  WriteTargets write_targets;
+  std::vector<const ScanNode*> table_scans;
   // Rows that the top-level statement has changed.
   std::uint64_t modified_row_count = 0;
   // By SetOperationNode::work_table_index.

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "sql/catalog/catalog_keys.h"
+#include "sql/executor/long_write.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/record_key_check.h"
 #include "sql/executor/row_hash_table.h"
@@ -133,7 +134,8 @@ ReadIntent get_read_intent(const ScanNode& scan, PlanInstance& instance) {
       return ReadIntent::search;
     }
   }
-  return ReadIntent::plain;
+  return instance.has_source_scope && instance.is_source_scan(scan) ? ReadIntent::source
+                                                                    : ReadIntent::plain;
 }
 
 class IndexScanOperator final : public Operator {
@@ -221,6 +223,11 @@ class IndexScanOperator final : public Operator {
           control_.try_hand_over(cursor_, entry_count_)) [[unlikely]] {
         cursor_.close();
         return false;
+      }
+      if (instance.storage_work >= instance.long_write_work && instance.is_source_scan(scan_))
+          [[unlikely]] {
+        instance.long_write_work = UINT64_MAX;
+        request_current_source(instance.get_context());
       }
       if (scan_.merges_ranges) {
         current_cursor_ = merger_.read_next_entry(row_);
@@ -657,6 +664,7 @@ OperatorPtr make_scan_operator(const PlanNode& node, PlanInstance& instance) {
   if (scan.index == nullptr) {
     return std::make_unique<VirtualScanOperator>(scan, instance);
   }
+  instance.table_scans.push_back(&scan);
   if (!scan.token_conditions.empty()) {
     return std::make_unique<TokenScanOperator>(scan, instance);
   }

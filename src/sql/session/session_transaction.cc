@@ -238,6 +238,8 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
     searches_ = {};
   }
   has_write_statement_ = environment_.get_context().needs_read_validation = false;
+  has_only_created_table = false;
+  environment_.get_context().write_targets = {};
 }
 
 void SessionTransaction::run_with_attempt_catalog(SnapshotRequest request,

@@ -138,10 +138,13 @@ class SessionTransaction {
   void mark_snapshot_used(bool is_query = true) {
     has_used_snapshot = true;
     has_run_query |= is_query;
+    has_only_created_table = false;
   }
 
   bool has_used_snapshot = false;
   bool has_run_query = false;
+  // The only statement that has used the attempt is CREATE TABLE AS or SELECT INTO.
+  bool has_only_created_table = false;
 
  private:
   // Moves to the snapshot that the first query would have taken, if statements that read no rows

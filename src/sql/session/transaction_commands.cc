@@ -8,6 +8,7 @@
 #include "sql/session/portals/cursor_commands.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/replication/feed_session.h"
+#include "sql/session/report_transactions.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/statements/frame_runner.h"
 #include "sql/table/access_counters.h"
@@ -158,6 +159,7 @@ void commit_transaction(SessionState& session) {
     if (session.listener) [[unlikely]] {
       session.listener->prepare_commit();
     }
+    uncertify_report_source(session);
     const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
                                         find_routine_lock_timeout(session));
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(

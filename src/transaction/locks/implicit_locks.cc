@@ -401,6 +401,10 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict, bool is_at_co
       (conflict.key < first_row_key && conflict.key.front() != catalog_key_prefix)) {
     return;
   }
+  if (is_rerun_uncertified_ && kind_ == AttemptKind::first) {
+    session->history_.reset();
+    return;
+  }
   const bool is_large = transaction_.writes.get_index().estimate_key_count() >= min_large_key_count;
   // Exclusive locks would turn the autocommit writers of a hot row into a queue that never ends.
   if (was_blocked_ && !is_client_retriable && !is_large && !retry_lock_) {

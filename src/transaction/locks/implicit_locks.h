@@ -60,6 +60,9 @@ class ImplicitLocks {
 
   void release_retry_lock() { retry_lock_.reset(); }
 
+  // The next attempt will not certify the rows that this one only reads, so it needs no lock for
+  // them.
+  void expect_uncertified_rerun() { is_rerun_uncertified_ = true; }
   // Tells the next attempt what to lock.
   void record_conflict(const ConflictError& conflict, bool is_at_commit = false);
   void finish_commit();
@@ -108,6 +111,7 @@ class ImplicitLocks {
   // The first key of the table of the first cursor.
   std::string cursor_table_key_;
   bool was_blocked_ = false;
+  bool is_rerun_uncertified_ = false;
   MonotonicTime start_time_;
   std::unique_ptr<ConflictHistory> history_;
   std::unique_ptr<LockHandle> retry_lock_;

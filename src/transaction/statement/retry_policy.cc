@@ -55,6 +55,9 @@ Recovery choose_recovery(RetryReason reason, const RetryState& state) {
     case RetryReason::implicit_lock:
     case RetryReason::polled_rows:
       return can_repeat_later ? Recovery::retry_statement : Recovery::none;
+    case RetryReason::long_statement:
+      return can_repeat_later && state.statement_retry_count == 0 ? Recovery::retry_statement
+                                                                  : Recovery::none;
     case RetryReason::unlocked_writes:
     case RetryReason::forced_statement_retry:
       return can_repeat ? Recovery::retry_statement : Recovery::none;

@@ -32,6 +32,8 @@ enum class RetryReason : std::uint8_t {
   unlocked_writes,
   // A routine keeps reading rows that have changed, and a running write pins the snapshot.
   polled_rows,
+  // A statement reads many rows, which it need not certify on a snapshot that does not lag.
+  long_statement,
   // quorate.force_retry.
   forced_statement_retry,
   forced_transaction_retry,

@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "storage/expiry_history.h"
 #include "storage/key_hash.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
@@ -176,11 +177,24 @@ void ReadSet::drop_last_read(std::string_view key) {
 }
 
 void ReadSet::remove_key(std::string_view key) {
+  remove_reads(
+      [key](const CertifiedRead& read) { return read.kind != ReadKind::range && read.key == key; });
+}
+
+// A merged range may reach from rows into the expiry history, which is their only successor.
+void ReadSet::remove_rows() {
+  remove_reads([](const CertifiedRead& read) {
+    return is_row_key(read.key) && (read.kind != ReadKind::range ||
+                                    read.range_end <= std::string_view(&expiry_history_prefix, 1));
+  });
+  earliest_expiry_ = no_expiry;
+}
+
+void ReadSet::remove_reads(absl::FunctionRef<bool(const CertifiedRead&)> is_removed) {
   invalidate_offsets();
   const std::string reads = std::exchange(reads_, {});
   for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
-    if (const CertifiedRead read = decode_read(decoder);
-        read.kind == ReadKind::range || read.key != key) {
+    if (const CertifiedRead read = decode_read(decoder); !is_removed(read)) {
       append_read(reads_, read);
     }
   }

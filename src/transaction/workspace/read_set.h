@@ -31,6 +31,8 @@ class ReadSet {
   void drop_last_read(std::string_view key);
   // Has no effect on a read that has been merged into a range.
   void remove_key(std::string_view key);
+  // Forgets the reads of rows, and their deadlines.
+  void remove_rows();
   void clear();
   [[nodiscard]] ReadSetPosition mark_position() {
     last_read_offset_ = std::string::npos;
@@ -118,6 +120,7 @@ class ReadSet {
            writes_.contains_key(read.key);
   }
 
+  void remove_reads(absl::FunctionRef<bool(const CertifiedRead&)> is_removed);
   void invalidate_offsets();
   [[nodiscard]] WallTime compute_write_expiry() const;
   // The entry of recent_read_offsets_ for `key`.

@@ -34,6 +34,10 @@ struct Workspace {
       absl::FunctionRef<bool(CommandId)> is_included) const;
   // The same for the last command, the accesses outside any command, and all that those relate to.
   [[nodiscard]] std::string encode_last_command_dependencies() const;
+  [[nodiscard]] bool has_permanent_catalog_writes() const {
+    return writes.has_catalog_writes() &&
+           (catalog_merger == nullptr || catalog_merger->has_permanent_changes(*this));
+  }
 
   std::shared_ptr<const Snapshot> snapshot;
   // Entries that this transaction has committed separately. The single keys that

@@ -149,7 +149,7 @@ void open_bound_query(SessionState& session, Portal& portal) {
     if (Transaction* attempt = session.transaction.find_attempt()) {
       attempt->get_locks().throw_if_lock_lost();
     }
-    run_in_portal(session, portal, [&] { open_execution(session, portal); });
+    open_in_portal(session, portal, [&] { open_execution(session, portal); });
   }
 }
 
@@ -198,7 +198,7 @@ void run_declare_command(SessionState& session, Portal& portal) {
   cursor.is_scrollable = is_scrollable;
   cursor.is_started = true;
   cursor.write_position = get_write_position(session);
-  run_in_portal(session, cursor, [&] {
+  open_in_portal(session, cursor, [&] {
     session.transaction.mark_snapshot_used();
     open_execution(session, cursor);
   });

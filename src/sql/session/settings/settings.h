@@ -20,7 +20,15 @@ inline constexpr std::size_t max_setting_size = 8192;
 inline constexpr std::size_t max_custom_setting_count = 1000;
 
 // What quorate.force_retry makes a session do wherever the retry policy permits it.
-enum class ForcedRetry : std::uint8_t { off, validation, refresh, statement, transaction, replay };
+enum class ForcedRetry : std::uint8_t {
+  off,
+  validation,
+  refresh,
+  statement,
+  transaction,
+  replay,
+  rows
+};
 
 // One session's configuration. Sessions share it as const, and copy it to change it.
 struct Settings {

@@ -66,6 +66,11 @@ class FrameRunner final : public RetryController {
     }
   }
 
+  void run_opening(absl::FunctionRef<void()> action) {
+    is_opening_ = true;
+    run_action(action);
+  }
+
   void run_planning(absl::FunctionRef<void()> action) {
     is_planning_ = true;
     run_action(action);
@@ -168,8 +173,8 @@ class FrameRunner final : public RetryController {
     if (follows_other_statement()) {
       get_attempt().record_effect(Effect::outdated_view);
     }
-    const bool runs_writing_routine =
-        portal_ != nullptr && is_for_write_ && portal_->statement->calls_writing_routine;
+    const bool runs_writing_routine = portal_ != nullptr && is_for_write_ && !is_opening_ &&
+                                      portal_->statement->calls_writing_routine;
     try {
       runs_writing_routine ? run_as_write(session_, action) : action();
     } catch (const SqlError& error) {
@@ -350,6 +355,7 @@ class FrameRunner final : public RetryController {
   bool is_for_write_;
   bool began_at_read_committed_;
   bool is_planning_ = false;
+  bool is_opening_ = false;
   bool is_portal_resumed_;
   // An earlier message has created the portal's view.
   bool has_earlier_view_;
@@ -421,7 +427,10 @@ void run_as_write(SessionState& session, absl::FunctionRef<void()> action) {
   }
 }
 
-void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action) {
+namespace {
+
+void run_portal_frame(SessionState& session, Portal& portal, bool is_opening,
+                      absl::FunctionRef<void()> action) {
   const CompiledStatement& statement = *portal.statement;
   const bool is_for_write = (statement.is_writing || (statement.calls_writing_routine &&
                                                       !session.transaction.is_read_only())) &&
@@ -437,7 +446,8 @@ void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void
     portal.rewind();
   }
   const bool is_first_run = !portal.has_produced_rows();
-  FrameRunner(session, is_for_write, &portal).run_action(action);
+  FrameRunner runner(session, is_for_write, &portal);
+  is_opening ? runner.run_opening(action) : runner.run_action(action);
   if (is_first_run) {
     portal.record_locks(*session.transaction.find_attempt());
   }
@@ -446,6 +456,16 @@ void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void
   if (!portal.execution || !portal.streams_table_rows()) {
     portal.view.reset();
   }
+}
+
+}  // namespace
+
+void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action) {
+  run_portal_frame(session, portal, /*is_opening=*/false, action);
+}
+
+void open_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action) {
+  run_portal_frame(session, portal, /*is_opening=*/true, action);
 }
 
 }  // namespace quorate::sql

@@ -21,6 +21,8 @@ void plan_in_frame(SessionState& session, bool is_for_write, absl::FunctionRef<v
 // Calls `action` in a frame with the view of `portal`, creating that if its statement is a query.
 // A retry rewinds the portal. The view lasts as long as the portal may read rows.
 void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action);
+// The same, for an `action` that opens the portal's execution and reads no row.
+void open_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action);
 
 // Within a frame, for routines that may write. If they do not, that is a negative answer.
 void run_as_write(SessionState& session, absl::FunctionRef<void()> action);

@@ -157,8 +157,8 @@ void run_utility(SessionState& session, Portal& portal) {
   if (sets_constraints && node.constraints_set_stmt->deferred == 0) {
     session.replay_log.require_immediate_constraints();
   }
-  const bool is_only_statement =
-      !session.transaction.has_used_snapshot && !session.is_in_statement_group();
+  const bool is_first_statement = !session.transaction.has_used_snapshot;
+  const bool is_only_statement = is_first_statement && !session.is_in_statement_group();
   environment.get_context().requires_primary = portal.statement->is_writing;
   environment.get_context().has_savepoints = session.savepoints.find_innermost() != nullptr;
   std::string tag;
@@ -180,9 +180,13 @@ void run_utility(SessionState& session, Portal& portal) {
     tag = execute_audited_statement(
         session, portal.statement->parsed, client,
         {.is_only_statement = is_only_statement,
+         .is_first_statement = is_first_statement,
          .parameter_types = portal.statement->list_client_parameter_types(),
          .parameters = portal.parameters});
   });
+  session.transaction.has_only_created_table =
+      is_first_statement && (node.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT ||
+                             node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT);
   if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) {
     record_locked_tables(session, *node.lock_stmt);
   }
