@@ -80,6 +80,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Replay of routines and triggers](replay-of-routines.md)
 - [Locks](locks.md)
 - [Queues for keys and for ranges](lock-queues.md)
+- [Replays that wait on the sequencer](parked-replays.md)
 - [Locks that outlive their epoch](inherited-lock-table.md)
 - [Write locks at READ COMMITTED](write-locks.md)
 - [READ COMMITTED](read-committed.md)

@@ -38,7 +38,7 @@ enum class LockKind : std::uint8_t {
 
 // Names a request, or an owner: the session whose requests do not conflict with each other.
 struct LockId {
-  // Random; changes with every process start.
+  // Random; changes with every process start. Zero for a turn of LockService::request_turn().
   std::uint64_t client = 0;
   std::uint64_t number = 0;
 
@@ -75,6 +75,7 @@ struct LockRequest {
   [[nodiscard]] bool is_explicit() const {
     return kind <= LockKind::advisory || kind == LockKind::modification;
   }
+  [[nodiscard]] bool is_sequencer_turn() const { return kind == LockKind::write && id.client == 0; }
   [[nodiscard]] bool is_for_retry() const {
     return kind == LockKind::retry || kind == LockKind::shared_retry;
   }

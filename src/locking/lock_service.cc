@@ -21,6 +21,9 @@ constexpr Duration advisory_absence_timeout = 5s;
 // The holder learns of the loss late, and its own migration may be what makes the node lag.
 constexpr Duration advisory_lag_timeout = 60s;
 
+// Of a turn of request_turn(). Slow replays delay the next holder by no more than this.
+constexpr Duration turn_lifetime = 100ms;
+
 // Half as much again is reserved for owners that hold less than this, so that no session can keep
 // the others from locking.
 constexpr std::size_t reserved_size_per_owner = std::size_t{16} << 10U;
@@ -89,6 +92,9 @@ void LockService::remove_locks_of_unavailable_nodes() {
   const auto previous_start_times = std::exchange(absence_start_times_, {});
   std::vector<LockId> lost_ids;
   for (const auto& [id, lock] : table_.get_queues().get_locks()) {
+    if (lock.request.is_sequencer_turn()) {
+      continue;
+    }
     const BootId boot = lock.request.boot;
     const bool is_advisory = lock.request.kind == LockKind::advisory;
     if (members_.contains(boot)) {
@@ -264,6 +270,34 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
   return verdict;
 }
 
+LockId LockService::request_turn(std::string_view key, LockMode mode, Task begin_turn) {
+  const LockId id{0, ++last_turn_number_};
+  turn_callbacks_.emplace(id, std::move(begin_turn));
+  table_.acquire_lock({.id = id,
+                       .owner_number = id.number,
+                       .kind = LockKind::write,
+                       .mode = mode,
+                       .intervals = {KeyInterval::from_keys(key, key)},
+                       .lifetime = turn_lifetime},
+                      /*may_wait=*/true);
+  return id;
+}
+
+void LockService::handle_turn_events(std::vector<LockEvent>& events) {
+  std::erase_if(events, [this](const LockEvent& event) {
+    if (event.id.client != 0) {
+      return false;
+    }
+    if (event.state >= LockState::granted) {
+      if (auto callback = turn_callbacks_.extract(event.id);
+          callback && event.state == LockState::granted) {
+        callback.mapped()();
+      }
+    }
+    return true;
+  });
+}
+
 LockEffects LockService::take_effects() {
   const LockQueues& queues = table_.get_queues();
   LockReport report{std::exchange(is_listing_due_, false), table_.take_events()};
@@ -273,17 +307,22 @@ LockEffects LockService::take_effects() {
       deadlines_.emplace(current_time_ + lock->request.lifetime, event.id);
     }
   }
+  handle_turn_events(report.events);
   std::string mutations = update_stored_locks(report.events);
   if (report.is_complete) {
     std::erase_if(report.events,
                   [](const LockEvent& event) { return event.state <= LockState::granted; });
     for (const QueuedLock* lock : queues.list_locks_by_rank()) {
+      if (lock->request.is_sequencer_turn()) {
+        continue;
+      }
       report.events.push_back({lock->request.id,
                                lock->is_granted() ? LockState::granted : LockState::waiting,
                                lock->request});
     }
   }
-  return {std::move(mutations), encode_lock_report(report)};
+  return {std::move(mutations), encode_lock_report(report),
+          report.is_complete || !report.events.empty()};
 }
 
 std::string LockService::update_stored_locks(std::span<const LockEvent> events) {

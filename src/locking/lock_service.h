@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "certification/conflict_index.h"
+#include "common/executor.h"
 #include "locking/early_grants.h"
 #include "locking/lock_messages.h"
 #include "locking/lock_table.h"
@@ -30,6 +31,8 @@ struct LockEffects {
   std::string mutations;
   // A marker's payload.
   std::string report;
+  // Otherwise only a command needs `report`, as its entry.
+  bool has_changes = false;
 };
 
 // The locks of one epoch's sequencer: it executes commands, holds write-sets against the table, and
@@ -77,6 +80,12 @@ class LockService {
                                       std::string_view read_set, std::string_view mutations,
                                       const KeyIntervalSet& spans, WallTime expiry_clock);
 
+  // A turn for commits that the sequencer itself runs. It follows the current holders of `key`,
+  // precedes every waiting request, and is in no report. take_effects() invokes `begin_turn` after
+  // the grant. The turn expires unless end_turn() follows soon.
+  [[nodiscard]] LockId request_turn(std::string_view key, LockMode mode, Task begin_turn);
+  void end_turn(LockId id) { table_.remove_lock(id, LockState::released); }
+
   [[nodiscard]] bool has_effects() const { return is_listing_due_ || table_.has_events(); }
   [[nodiscard]] LockEffects take_effects();
   // By the origin's boot.
@@ -94,6 +103,8 @@ class LockService {
                               const ConflictIndex& conflict_index) const;
   void release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers);
   void remove_locks_of_unavailable_nodes();
+  // Removes the events of request_turn(), and begins the turns that are granted.
+  void handle_turn_events(std::vector<LockEvent>& events);
   // Returns the mutations that make the stored locks match the table.
   [[nodiscard]] std::string update_stored_locks(std::span<const LockEvent> events);
   [[nodiscard]] std::string allocate_stored_key();
@@ -107,6 +118,10 @@ class LockService {
   MonotonicTime current_time_;
   // May name requests that have ended.
   std::set<std::pair<MonotonicTime, LockId>> deadlines_;
+
+  // The callbacks of the turns that wait.
+  std::map<LockId, Task> turn_callbacks_;
+  std::uint64_t last_turn_number_ = 0;
 
   MemberNames members_;
   MonotonicTime next_membership_check_time_;

@@ -25,10 +25,10 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
   const auto is_held = [&](const KeyInterval& interval) {
     return queues_.is_held_by(interval.begin, owner);
   };
-  const LockRank rank =
-      request.kind == LockKind::probe || std::ranges::all_of(request.intervals, is_held)
-          ? front_rank
-          : back_rank;
+  const LockRank rank = request.kind == LockKind::probe || request.is_sequencer_turn() ||
+                                std::ranges::all_of(request.intervals, is_held)
+                            ? front_rank
+                            : back_rank;
   const bool is_blocked = queues_.is_blocked(request, rank);
   if (is_blocked ? !may_wait : request.kind == LockKind::probe) {
     refuse_lock(id, is_blocked ? LockState::unavailable : LockState::released);
@@ -47,7 +47,8 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
 void LockTable::remove_lock(LockId id, LockState state) {
   if (const QueuedLock* lock = queues_.find_lock(id)) {
     std::vector<LockId> waiter_ids;
-    if (lock->is_granted() && is_small_retry_lock(lock->request)) {
+    if (lock->is_granted() &&
+        (is_small_retry_lock(lock->request) || lock->request.is_sequencer_turn())) {
       queues_.visit_waiters(*lock, /*includes_indirect=*/true, [&](const QueuedLock& waiter) {
         if (waiter_ids.size() < max_overtaking_candidate_count &&
             is_small_retry_lock(waiter.request)) {

@@ -11,9 +11,9 @@
 namespace quorate {
 
 // Grants locks on keys and ranges in the order of arrival, and resolves each deadlock as it forms.
-// A request passes earlier ones only if they wait for its owner, or if all are the implicit locks
-// of retries and its keys would otherwise be idle. Performs no I/O and reads no clock, so identical
-// calls produce identical events. Not thread-safe.
+// A request passes earlier ones only if it is a turn of the sequencer, if they wait for its owner,
+// or if all are the implicit locks of retries and its keys would otherwise be idle. Performs no I/O
+// and reads no clock, so identical calls produce identical events. Not thread-safe.
 class LockTable {
  public:
   // Precondition: request.id is new.

@@ -12,8 +12,10 @@
 
 #include "certification/conflict_index.h"
 #include "certification/write_set.h"
+#include "common/executor.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
+#include "locking/lock_request.h"
 #include "storage/staged_mutations.h"
 
 namespace quorate {
@@ -126,6 +128,10 @@ class OrderingService {
   virtual void reject_request(SubmissionId id, const Verdict& verdict) = 0;
   // Ends the request with OutcomeKind::declined.
   virtual void decline(SubmissionId id) = 0;
+  // See LockService. `begin_turn` may run on any thread or never, and must not call the service.
+  [[nodiscard]] virtual LockId request_turn(std::string_view key, LockMode mode,
+                                            Task begin_turn) = 0;
+  virtual void end_turn(LockId id) = 0;
 };
 
 // Invoked on the sequencer's protocol thread and must not block: it hands the requests to another

@@ -204,6 +204,8 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.replay_count);
   metrics.add_value("quorate_declined_replays_total", "Replays that it declined",
                     report.transactions.declined_replay_count);
+  metrics.add_value("quorate_parked_replays_total", "Replays that waited on it for a lock",
+                    report.transactions.parked_replay_count);
   metrics.add_value("quorate_statements_total", "Statements executed",
                     report.engine.statement_count);
   metrics.add_value("quorate_statement_errors_total", "Statements that failed",

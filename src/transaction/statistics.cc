@@ -20,6 +20,7 @@ TransactionStatistics TransactionCounters::get_statistics() const {
                                    .forwarded_count = forwarded_count,
                                    .replay_count = replay_count,
                                    .declined_replay_count = declined_replay_count,
+                                   .parked_replay_count = parked_replay_count,
                                    .implicit_lock_count = implicit_lock_count,
                                    .deadlock_count = deadlock_count,
                                    .commit_wait_sum = Duration(commit_wait_microseconds)};

@@ -23,9 +23,11 @@ struct TransactionStatistics {
   std::uint64_t refresh_count = 0;
   std::uint64_t predicted_read_count = 0;
   std::uint64_t forwarded_count = 0;
-  // As the sequencer: executions of replays that ran to their end, and requests that it declined.
+  // As the sequencer: executions of replays that ran to their end, and requests that it declined or
+  // parked.
   std::uint64_t replay_count = 0;
   std::uint64_t declined_replay_count = 0;
+  std::uint64_t parked_replay_count = 0;
   std::uint64_t implicit_lock_count = 0;
   std::uint64_t deadlock_count = 0;
   // From submission to outcome, for committed transactions. Not cumulative.
@@ -53,6 +55,7 @@ struct alignas(64) TransactionCounters {
   std::atomic<std::uint64_t> forwarded_count = 0;
   std::atomic<std::uint64_t> replay_count = 0;
   std::atomic<std::uint64_t> declined_replay_count = 0;
+  std::atomic<std::uint64_t> parked_replay_count = 0;
   std::atomic<std::uint64_t> implicit_lock_count = 0;
   std::atomic<std::uint64_t> deadlock_count = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "model.h"
 #include "transaction/commit/replay_request.h"
+#include "transaction/replay/parked_replays.h"
 
 namespace quorate::simulation {
 namespace {
@@ -34,9 +35,11 @@ ObservedRow read_row(const std::string& key, const Snapshot& snapshot, const Ord
 struct RequestRun {
   const Storage& storage;
   Executor& executor;
+  ParkedReplays& parked_replays;
   std::shared_ptr<OrderingService> service;
   ForwardedRequest request;
   int remaining_attempt_count = 3;
+  ParkedReplays::SharedTurn turn;
 };
 
 void schedule_run(RequestRun run);
@@ -65,7 +68,22 @@ void execute_request(RequestRun run) {
   Executor& executor = run.executor;
   executor.post([run = std::move(run), request,
                  write_set = workspace.make_write_set(tail->last_sequence_number)]() mutable {
-    if (!try_finish_replay(*run.service, run.request.id, request, write_set, write_set.mutations)) {
+    const std::shared_ptr<OrderingService> service = run.service;
+    const auto try_park = [&](std::string_view key, LockMode mode) {
+      if (run.remaining_attempt_count == 0) {
+        return false;
+      }
+      run.turn = nullptr;
+      ParkedReplays& parked_replays = run.parked_replays;
+      parked_replays.park_replay(service, key, mode, max_parking_duration,
+                                 [run = std::move(run)](ParkedReplays::SharedTurn turn) mutable {
+                                   run.turn = std::move(turn);
+                                   schedule_run(std::move(run));
+                                 });
+      return true;
+    };
+    if (!try_finish_replay(*service, run.request.id, request, write_set, write_set.mutations,
+                           try_park)) {
       schedule_run(std::move(run));
     }
   });
@@ -115,12 +133,13 @@ void execute_command(const TransactionPlan& plan, CommandId command, Workspace& 
 }
 
 ForwardedRequestHandler make_forwarded_request_handler(const Storage& storage, Executor& executor) {
-  return [&storage, &executor](const std::shared_ptr<OrderingService>& service,
-                               std::vector<ForwardedRequest> requests) {
-    for (ForwardedRequest& request : requests) {
-      schedule_run({storage, executor, service, std::move(request)});
-    }
-  };
+  return
+      [&storage, &executor, parked_replays = std::make_unique<ParkedReplays>(executor)](
+          const std::shared_ptr<OrderingService>& service, std::vector<ForwardedRequest> requests) {
+        for (ForwardedRequest& request : requests) {
+          schedule_run({storage, executor, *parked_replays, service, std::move(request)});
+        }
+      };
 }
 
 }  // namespace quorate::simulation

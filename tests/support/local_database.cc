@@ -56,6 +56,18 @@ class LocalSequencer final : public OrderingService {
     take_callback(id)({OutcomeKind::declined, advance_clock({})});
   }
 
+  [[nodiscard]] LockId request_turn(std::string_view key, LockMode mode, Task begin_turn) override {
+    const std::scoped_lock lock(mutex_);
+    const LockId id = locks_.request_turn(key, mode, std::move(begin_turn));
+    apply_lock_effects();
+    return id;
+  }
+  void end_turn(LockId id) override {
+    const std::scoped_lock lock(mutex_);
+    locks_.end_turn(id);
+    apply_lock_effects();
+  }
+
   Outcome order_write_set(const WriteSet& write_set, std::string_view retained_read_set = {}) {
     const std::scoped_lock lock(mutex_);
     update_timestamp();

@@ -252,7 +252,16 @@ void EntryOrderer::append_lock_effects(SubmissionId id) {
   if (!effects.mutations.empty()) {
     append_commit({}, SharedBytes(std::move(effects.mutations)), {});
   }
-  append({.kind = EntryKind::marker, .id = id, .detail = effects.report});
+  if (id.boot || effects.has_changes) {
+    append({.kind = EntryKind::marker, .id = id, .detail = effects.report});
+  }
+}
+
+void EntryOrderer::publish_lock_effects() {
+  append_lock_effects();
+  if (!open_batches_.empty()) {
+    request_flush_once();
+  }
 }
 
 // Its mutations are unknown here, so forwarded requests can run again only once it is applied.
@@ -370,8 +379,7 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
     open_batch_expiry_ = std::min({open_batch_expiry_, read_earliest_expiry(write_set.read_set),
                                    read_earliest_expiry(retained_read_set)});
     append_commit(id, mutations, result);
-    append_lock_effects();
-    request_flush_once();
+    publish_lock_effects();
   }
   return verdict;
 }
@@ -382,6 +390,24 @@ void EntryOrderer::reject_request(SubmissionId id, const Verdict& verdict) {
 
 void EntryOrderer::decline(SubmissionId id) {
   append_refusal({.kind = EntryKind::declined, .id = id});
+}
+
+LockId EntryOrderer::request_turn(std::string_view key, LockMode mode, Task begin_turn) {
+  const std::scoped_lock lock(mutex_);
+  if (!is_active_) {
+    return {};
+  }
+  const LockId id = locks_.request_turn(key, mode, std::move(begin_turn));
+  publish_lock_effects();
+  return id;
+}
+
+void EntryOrderer::end_turn(LockId id) {
+  const std::scoped_lock lock(mutex_);
+  if (is_active_) {
+    locks_.end_turn(id);
+    publish_lock_effects();
+  }
 }
 
 void EntryOrderer::append_refusal(const Entry& entry) {

@@ -70,6 +70,8 @@ class EntryOrderer final : public OrderingService {
                                    std::string_view retained_read_set) override;
   void reject_request(SubmissionId id, const Verdict& verdict) override;
   void decline(SubmissionId id) override;
+  [[nodiscard]] LockId request_turn(std::string_view key, LockMode mode, Task begin_turn) override;
+  void end_turn(LockId id) override;
 
  private:
   struct OpenBatch {
@@ -109,6 +111,8 @@ class EntryOrderer final : public OrderingService {
   void order_expiry_skip(SubmissionId id, std::string_view payload);
   // Without an `id`, appends nothing unless there are effects.
   void append_lock_effects(SubmissionId id = {});
+  // For a change of the table outside flush().
+  void publish_lock_effects();
   void append(const Entry& entry);
   void append_to_batch(const Entry& entry);
   void request_flush_once();

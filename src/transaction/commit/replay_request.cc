@@ -5,6 +5,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "locking/lock_messages.h"
 #include "transaction/workspace/log_record.h"
 
 namespace quorate {
@@ -72,7 +73,23 @@ bool has_conflict(std::string_view read_set, const MutationList& mutations) {
   return false;
 }
 
+std::optional<LockMode> find_write_mode(std::string_view mutations, std::string_view key) {
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    if (mutation.key == key && mutation.kind <= MutationKind::remove) {
+      return get_write_lock_mode(mutation.kind);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+bool ReplayRequest::may_be_parked() const {
+  std::string_view encoded_claim = lock_claim;
+  const LockClaim claim = detach_lock_claim(encoded_claim);
+  // Others may be waiting for its locks. A cover has another mode than the mutations imply.
+  return claim.required_numbers.empty() && claim.released_numbers.empty() && !claim.staged_keys;
+}
 
 ReplayRequest ReplayRequest::from_bytes(std::string_view bytes) {
   ReplayRequest request;
@@ -140,7 +157,8 @@ std::optional<WriteSet> combine_write_sets(WriteSet replayed, const WriteSet& re
 }
 
 bool try_finish_replay(OrderingService& service, SubmissionId id, const ReplayRequest& request,
-                       WriteSet replayed, std::string_view result) {
+                       WriteSet replayed, std::string_view result,
+                       absl::FunctionRef<bool(std::string_view, LockMode)> try_park) {
   Decoder reads{std::string_view(replayed.read_set)};
   const SequenceNumber snapshot = decode_read_set_header(reads).snapshot_sequence_number;
   std::optional<WriteSet> combined = combine_write_sets(std::move(replayed), request.retained);
@@ -165,7 +183,13 @@ bool try_finish_replay(OrderingService& service, SubmissionId id, const ReplayRe
     if (verdict->winning_sequence_number > snapshot) {
       return false;
     }
-    service.reject_request(id, *verdict);
+    const std::optional<LockMode> mode =
+        verdict->kind == VerdictKind::locked && request.may_be_parked()
+            ? find_write_mode(combined->mutations, verdict->conflicting_key)
+            : std::nullopt;
+    if (!mode || !try_park(verdict->conflicting_key, *mode)) {
+      service.reject_request(id, *verdict);
+    }
   }
   return true;
 }

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/cluster_version.h"
 #include "replication/submission.h"
 #include "transaction/workspace/workspace.h"
@@ -36,6 +38,8 @@ struct ReplayRequest {
   // The rest of the encoding: what attach_lock_claim() adds to a read-set, or nothing.
   std::string_view lock_claim;
 
+  // See ParkedReplays. Throws DecodeError.
+  [[nodiscard]] bool may_be_parked() const;
   // The result refers to `bytes`. Throws DecodeError.
   [[nodiscard]] static ReplayRequest from_bytes(std::string_view bytes);
 
@@ -63,9 +67,9 @@ struct ReplayRequest {
 
 // Ends the request `id`, whose commands produced `replayed` and `result`: orders, rejects or
 // declines it. Returns false instead if the commands lost to a commit that was ordered while they
-// ran, and should run again.
-[[nodiscard]] bool try_finish_replay(OrderingService& service, SubmissionId id,
-                                     const ReplayRequest& request, WriteSet replayed,
-                                     std::string_view result);
+// ran, and should run again. If a written key is locked, `try_park` may take the request over.
+[[nodiscard]] bool try_finish_replay(
+    OrderingService& service, SubmissionId id, const ReplayRequest& request, WriteSet replayed,
+    std::string_view result, absl::FunctionRef<bool(std::string_view key, LockMode)> try_park);
 
 }  // namespace quorate

@@ -69,13 +69,54 @@ void ReplayWorker::enqueue_requests(std::shared_ptr<OrderingService> service,
         replay->request = ReplayRequest::from_bytes(replay->forwarded.payload.get_view());
         replay->deadline =
             arrival_time + std::clamp(replay->request.timeout, Duration::zero(), max_replay_delay);
+        if (replay->request.may_be_parked()) {
+          replay->parking_deadline =
+              std::min(replay->deadline, arrival_time + max_parking_duration);
+        }
       } catch (const DecodeError& error) {
         // Its deadline has passed, so it is declined.
         spdlog::debug("malformed replay request: error={:?}", error.what());
       }
-      start_replay(std::move(replay));
+      admit_replay(std::move(replay));
     }
   });
+}
+
+// Behind a parked replay of its key, a run would probably end at the same lock.
+void ReplayWorker::admit_replay(std::unique_ptr<Replay> replay) {
+  for (const std::string_view key : replay->request.contended_keys) {
+    if (parked_replays_.has_waiters(*replay->service, key) && can_park(*replay)) {
+      park_replay(std::move(replay), key, LockMode::row_exclusive);
+      return;
+    }
+  }
+  start_replay(std::move(replay));
+}
+
+bool ReplayWorker::can_park(const Replay& replay) const {
+  // The other half is for the replays of other rows.
+  return parked_cost_ < max_queued_cost / 2 &&
+         SystemClock().get_monotonic_time() < replay.parking_deadline;
+}
+
+void ReplayWorker::park_replay(std::unique_ptr<Replay> replay, std::string_view key,
+                               LockMode mode) {
+  ++services_.counters.parked_replay_count;
+  parked_cost_ += get_cost(replay->forwarded);
+  replay->turn = nullptr;
+  const std::shared_ptr<OrderingService> service = replay->service;
+  const Duration timeout = replay->parking_deadline - SystemClock().get_monotonic_time();
+  // After the timeout, one more run finds the verdict for the origin.
+  parked_replays_.park_replay(
+      service, key, mode, timeout,
+      [this, replay = std::move(replay)](ParkedReplays::SharedTurn turn) mutable {
+        parked_cost_ -= get_cost(replay->forwarded);
+        if (turn == nullptr) {
+          replay->parking_deadline = {};
+        }
+        replay->turn = std::move(turn);
+        start_replay(std::move(replay));
+      });
 }
 
 void ReplayWorker::start_replay(std::unique_ptr<Replay> replay) {
@@ -114,13 +155,17 @@ void ReplayWorker::run_replay(std::unique_ptr<Replay> replay) {
     ++services_.counters.declined_replay_count;
     replay->service->decline(replay->forwarded.id);
   }
-  queued_cost_ -= get_cost(replay->forwarded);
   if (!replay->followers.empty()) {
-    thread_.post([this, followers = std::move(replay->followers)]() mutable {
+    thread_.post([this, followers = std::exchange(replay->followers, {})]() mutable {
       for (std::unique_ptr<Replay>& follower : followers) {
         start_replay(std::move(follower));
       }
     });
+  }
+  if (const auto write = std::exchange(replay->locked_write, std::nullopt)) {
+    park_replay(std::move(replay), write->first, write->second);
+  } else {
+    queued_cost_ -= get_cost(replay->forwarded);
   }
 }
 
@@ -156,7 +201,13 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
     }
     ++services_.counters.replay_count;
     if (try_finish_replay(service, replay.forwarded.id, replay.request,
-                          transaction.make_write_set(), *result)) {
+                          transaction.make_write_set(), *result,
+                          [&](std::string_view key, LockMode mode) {
+                            if (can_park(replay)) {
+                              replay.locked_write.emplace(key, mode);
+                            }
+                            return replay.locked_write.has_value();
+                          })) {
       return true;
     }
   }

@@ -3,11 +3,15 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "replication/submission.h"
 #include "runtime/worker_thread.h"
 #include "transaction/commit/replay_request.h"
+#include "transaction/replay/parked_replays.h"
 #include "transaction/replay/replay_executor.h"
 #include "transaction/replay/tail_overlay.h"
 #include "transaction/transaction_services.h"
@@ -36,11 +40,19 @@ class ReplayWorker {
     // Refers to forwarded.payload.
     ReplayRequest request;
     MonotonicTime deadline;
+    MonotonicTime parking_deadline;
+    // Set if its run has ended at the lock of a written key.
+    std::optional<std::pair<std::string, LockMode>> locked_write;
+    // Null unless it has been parked.
+    ParkedReplays::SharedTurn turn;
     std::chrono::nanoseconds processor_time{0};
     // Those that start when this one has ended.
     std::vector<std::unique_ptr<Replay>> followers;
   };
 
+  void admit_replay(std::unique_ptr<Replay> replay);
+  [[nodiscard]] bool can_park(const Replay& replay) const;
+  void park_replay(std::unique_ptr<Replay> replay, std::string_view key, LockMode mode);
   void start_replay(std::unique_ptr<Replay> replay);
   [[nodiscard]] Replay* find_predecessor(const Replay& replay) const;
   void run_replay(std::unique_ptr<Replay> replay);
@@ -62,7 +74,12 @@ class ReplayWorker {
   const Replay* timed_replay_ = nullptr;
   std::chrono::nanoseconds last_processor_time_{0};
 
+  // The part of queued_cost_ that is in parked_replays_.
+  std::size_t parked_cost_ = 0;
+
   WorkerThread thread_{"replay"};
+  // stop_thread() precedes its destruction.
+  ParkedReplays parked_replays_{thread_};
 };
 
 }  // namespace quorate

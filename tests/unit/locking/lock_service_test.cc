@@ -215,6 +215,34 @@ TEST_F(LockServiceTest, EarlyGrantNeedsASnapshotWithEveryEarlierHolder) {
   EXPECT_FALSE(is_early({.mode = LockMode::share}, 2));
 }
 
+TEST_F(LockServiceTest, TurnOfTheSequencerRunsBetweenTwoHoldersAndIsInNoReport) {
+  const Ticket holder = acquire_keys(east, "r");
+  const Ticket waiter = acquire_keys(west, "r");
+  int begin_count = 0;
+  const LockId turn = service->request_turn("r", LockMode::row_exclusive, [&] { ++begin_count; });
+  east.request_listing();
+  order_commands();
+  advance_clock(2s);
+  EXPECT_EQ(begin_count, 0);
+  EXPECT_EQ(east.list_locks().size(), 2U);
+  east.release_lock(holder->number);
+  order_commands();
+  EXPECT_EQ(begin_count, 1);
+  EXPECT_EQ(check_write({.key = "r"}), VerdictKind::commit);
+  EXPECT_EQ(waiter->state, LockState::waiting);
+  service->end_turn(turn);
+  apply_effects();
+  EXPECT_EQ(waiter->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, TurnOfTheSequencerExpires) {
+  std::ignore = service->request_turn("r", LockMode::row_exclusive, [] {});
+  const Ticket waiter = acquire_keys(west, "r");
+  EXPECT_EQ(waiter->state, LockState::waiting);
+  advance_clock(100ms);
+  EXPECT_EQ(waiter->state, LockState::granted);
+}
+
 TEST_F(LockServiceTest, LocksOfAnAbsentNodeEndAfterTheirTimeouts) {
   const Ticket row = acquire_keys(east, "r");
   const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});

@@ -24,6 +24,8 @@ class TailOverlayTest : public testing::Test, public OrderingService {
   }
   void reject_request(SubmissionId, const Verdict&) override {}
   void decline(SubmissionId) override {}
+  LockId request_turn(std::string_view, LockMode, Task) override { return {}; }
+  void end_turn(LockId) override {}
 
   void order_put(std::string_view key, std::string_view value) {
     std::string mutations;
