@@ -52,6 +52,28 @@ System calls are 61% of that, and no function of ours has 2% by itself. So the r
 
 Both [barriers](unlogged-barriers.md#logins) stay. They delay a login, but do not limit the rate of independent clients. Without the first, a lagging node refuses a new password; without the second, it accepts a revoked one.
 
+## Results
+
+Release build of c597653b, with OpenSSL's handshake, on a quiet 32-core machine: 60,000 writes a second and 10,200 clients. `slow_hosts.py` paused the sequencer and east-2 for 60% of the time.
+The figures are the p99 of all writes, in ms, from 10 to 30 s after the fault began; three alternating runs. Every run had one handover, no failed write, and a passing data check.
+
+| | | | |
+|---|---|---|---|
+| `shed_clients = false` | 319 | 243 | 410 |
+| The default | 42 | 41 | **506** |
+| Both nodes dead | 38 | 38 | 37 |
+
+The slow nodes degraded after 3.6 to 4.3 s, and no other node did. With west-1 alone paused for 15% of the time, it degraded after 3.5 s and the p99 was 19 ms (one run, without a control).
+
+**The third run misses the target of 1.5 times the dead nodes' p99.** Its first two measured seconds had 2,114 and 782 ms, and the others 39 to 55. So the move had not ended, and waits were far longer than on the slow nodes.
+The likely cause is that sessions were closed faster than they were replaced: each refusal needs a TLS handshake on the paused node. That was not traced, because the only other machine had a load average above 100.
+Since then, at most a quarter of the sessions may be closed and not yet replaced, and the handshake is cheaper. Neither has been measured in this scenario.
+
+A refusal before the handshake would be cheap, but the client's role is not known then.
+
+`outages.py reconnects` ran once on the same build. All 10,200 further clients had committed after 3.2, 3.3 and 3.3 s, without a timeout. The established clients' median second had a p99 of 68, 89 and 48 ms
+meanwhile, against 26, 33 and 28 before. **That misses the target of 1.5 times.**
+
 ## Not covered
 
 A slow link, and a disk whose reads are slow, raise neither wait until the node lags. The storage does not time its reads, and a request's total time on disk depends on its query.

@@ -15,6 +15,11 @@ namespace {
 constexpr Duration peer_login_lifetime = std::chrono::seconds(2);
 // Otherwise one is closed per interval, because a pool may not replace a session at once.
 constexpr Duration trial_close_interval = std::chrono::seconds(1);
+// The closes of this long, at the full rate, may be pending. If the refusals and the new logins are
+// slower than the closes, the clients would otherwise run out of connections.
+constexpr Duration max_pending_close_backlog = std::chrono::milliseconds(750);
+// A client need not replace its session.
+constexpr Duration pending_close_lifetime = std::chrono::seconds(3);
 // Unused tokens accumulate for this long.
 constexpr Duration max_burst_duration = std::chrono::milliseconds(100);
 
@@ -43,7 +48,16 @@ void ClientShedder::set_mode(SheddingMode mode, double sessions_per_second,
       std::chrono::duration<double>(1 / std::max(sessions_per_second, 1.0)));
   if (mode == SheddingMode::off) {
     clients_.clear();
+    pending_close_times_.clear();
   }
+}
+
+bool ClientShedder::has_too_many_pending_closes(MonotonicTime current_time) {
+  while (!pending_close_times_.empty() &&
+         current_time - pending_close_times_.front() >= pending_close_lifetime) {
+    pending_close_times_.pop_front();
+  }
+  return std::ssize(pending_close_times_) * token_interval_ >= max_pending_close_backlog;
 }
 
 bool ClientShedder::take_token(MonotonicTime current_time) {
@@ -112,10 +126,12 @@ bool ClientShedder::claim_close(ClientKey key, MonotonicTime current_time) {
   const bool is_trial_due =
       (client->last_peer_login_time || client->refusal_times.empty()) &&
       (!client->last_close_time || current_time - *client->last_close_time >= trial_close_interval);
-  if (!(is_trial_due || client->is_moving(current_time)) || !take_token(current_time)) {
+  if (!(is_trial_due || client->is_moving(current_time)) ||
+      has_too_many_pending_closes(current_time) || !take_token(current_time)) {
     return false;
   }
   client->last_close_time = current_time;
+  pending_close_times_.push_back(current_time);
   ++counts_.closed_session_count;
   return true;
 }
@@ -133,6 +149,9 @@ void ClientShedder::record_peer_logins(std::span<const ClientKey> keys,
       Client& client = position->second;
       client.last_peer_login_time = current_time;
       client.has_no_other_node = false;
+      if (!pending_close_times_.empty()) {
+        pending_close_times_.pop_front();
+      }
       if (!client.refusal_times.empty()) {
         client.refusal_times.pop_front();
       }

@@ -101,6 +101,7 @@ class ClientShedder {
   // Null at max_client_count.
   Client* find_or_add_client(ClientKey key, MonotonicTime current_time);
   LoginVerdict choose_verdict(ClientKey key, MonotonicTime current_time);
+  [[nodiscard]] bool has_too_many_pending_closes(MonotonicTime current_time);
   bool take_token(MonotonicTime current_time);
 
   // Every request reads these two.
@@ -110,6 +111,8 @@ class ClientShedder {
   mutable std::mutex mutex_;
   Duration token_interval_{};
   MonotonicTime next_token_time_;
+  // The closes that no login on a peer has followed yet, oldest first.
+  std::list<MonotonicTime> pending_close_times_;
   absl::flat_hash_map<ClientKey, Client> clients_;
   std::vector<ClientKey> unreported_logins_;
   SheddingCounts counts_;

@@ -50,9 +50,31 @@ TEST_F(ClientShedderTest, AdmitsAndReportsLoginsWhileOff) {
 
 TEST_F(ClientShedderTest, ClosesOneSessionPerSecondUntilAPeerReportsALogin) {
   EXPECT_EQ(count_closes(3s), 3);
-  record_peer_login();
-  EXPECT_NEAR(count_closes(2s), 200, 11);
-  EXPECT_LE(count_closes(3s), 3);
+  const auto try_move = [this] {
+    const bool is_closed = shedder_.claim_close(key, time_);
+    if (is_closed) {
+      record_peer_login();
+    }
+    return is_closed;
+  };
+  EXPECT_NEAR(count_successes(2s, try_move), 200, 11);
+  time_ += 2s;
+  EXPECT_EQ(count_closes(3s), 3);
+}
+
+TEST_F(ClientShedderTest, ClosesNoFasterThanSessionsAreReplaced) {
+  int close_count = 0;
+  for (int login_count = 0; login_count < 400; ++login_count) {
+    close_count += count_closes(25ms);
+    ASSERT_LE(close_count - login_count, 75);
+    record_peer_login();
+  }
+  EXPECT_GT(close_count, 400);
+}
+
+TEST_F(ClientShedderTest, ClientsThatNeverReturnDoNotStopTheClosing) {
+  ClientKey next_key = 0;
+  EXPECT_EQ(count_successes(6s, [&] { return shedder_.claim_close(++next_key, time_); }), 150);
 }
 
 TEST_F(ClientShedderTest, ClientWithoutOtherNodeLosesOneSessionAndOneLogin) {
