@@ -59,6 +59,12 @@ void record_epoch(EpochHistory& history, const EpochOpening& opening,
   }
 }
 
+std::optional<EpochOpening> find_epoch_opening(const EpochHistory& history,
+                                               SequenceNumber sequence_number) {
+  const EpochOpening* opening = find_opening(history, sequence_number);
+  return opening == nullptr || is_gap(opening) ? std::nullopt : std::optional(*opening);
+}
+
 std::optional<SequenceNumber> find_divergence(const StablePrefix& first,
                                               const StablePrefix& second) {
   std::optional<SequenceNumber> divergence;

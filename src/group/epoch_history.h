@@ -27,6 +27,10 @@ using EpochHistory = std::vector<EpochOpening>;
 void record_epoch(EpochHistory& history, const EpochOpening& opening,
                   std::span<const SequenceNumber> absent_sequence_numbers);
 
+// The opening of the epoch of that entry. Nullopt if `history` omits it.
+[[nodiscard]] std::optional<EpochOpening> find_epoch_opening(const EpochHistory& history,
+                                                             SequenceNumber sequence_number);
+
 // A log's entries through last_sequence_number, all of which are committed.
 struct StablePrefix {
   const EpochHistory& history;

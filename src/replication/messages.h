@@ -102,11 +102,25 @@ struct FetchNotice {
   void serialize(auto& archive) { archive(request, last_sequence_number); }
 };
 
+// The last entry that a joiner's intact storage has flushed. Zero for none.
+struct SnapshotBase {
+  SequenceNumber sequence_number;
+  // Of that entry's epoch. A donor with the same one has the same log through the entry.
+  EpochOpening epoch_opening;
+
+  void serialize(auto& archive) { archive(sequence_number, epoch_opening); }
+};
+
 // Asks for a checkpoint after the given entry.
 struct ManifestRequest {
   SequenceNumber after_sequence_number;
+  // Allows an incremental checkpoint, of this base or an earlier one. Needs cluster version 6.
+  SnapshotBase base;
 
-  void serialize(auto& archive) { archive(after_sequence_number); }
+  void serialize(auto& archive) {
+    archive(after_sequence_number);
+    serialize_trailing_tagged_fields(archive, tag_field<1>(base));
+  }
 };
 
 struct ManifestReply {
@@ -139,6 +153,23 @@ struct ChunkReply {
   void serialize(auto& archive) { archive(request, bytes); }
 };
 
+// For an incremental checkpoint. It also renews the donor's pin.
+struct CheckpointChecksumRequest {
+  std::uint64_t checkpoint_id = 0;
+
+  void serialize(auto& archive) { archive(checkpoint_id); }
+};
+
+struct CheckpointChecksumReply {
+  std::uint64_t checkpoint_id = 0;
+  // The donor no longer has the checkpoint, or cannot read its rows.
+  bool is_refused = false;
+  // Absent while it is being computed.
+  std::optional<DataChecksum> checksum;
+
+  void serialize(auto& archive) { archive(checkpoint_id, is_refused, checksum); }
+};
+
 // For the layers above the replica.
 struct DirectMessage {
   std::string payload;
@@ -166,7 +197,7 @@ struct PositionReply {
 using PeerMessage = std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest,
                                  FetchReply, ManifestRequest, ManifestReply, ChunkRequest,
                                  ChunkReply, FetchNotice, RelayedBatch, DirectMessage,
-                                 PositionRequest, PositionReply, BoundedFetchRequest, GrantNotice>;
+                                 PositionRequest, PositionReply, BoundedFetchRequest, GrantNotice, CheckpointChecksumRequest, CheckpointChecksumReply>;
 
 // One network message.
 struct Envelope {

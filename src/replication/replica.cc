@@ -187,6 +187,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                      }
                    },
                    [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
+                   [&](CheckpointChecksumRequest& poll) { donor_.handle_request(sender, poll); },
                    [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
                },
                envelope.message);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -16,6 +17,8 @@ namespace quorate {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view increment_prefix = "INCREMENT-";
 
 // Opens `path` for `use`, which returns false after a failed system call.
 absl::Status use_file(const fs::path& path, int flags, std::string_view action, const auto& use) {
@@ -37,6 +40,21 @@ StreamIndex::StreamIndex(const CheckpointManifest& manifest) {
 
 std::size_t StreamIndex::find_file_index(std::uint64_t offset) const {
   return std::ranges::upper_bound(start_offsets_, offset) - start_offsets_.begin() - 1;
+}
+
+std::string format_increment_name(SequenceNumber base_sequence_number) {
+  return fmt::format("{}{}", increment_prefix, base_sequence_number.value);
+}
+
+SequenceNumber CheckpointManifest::get_base_sequence_number() const {
+  for (const CheckpointFile& file : files) {
+    if (SequenceNumber base;
+        file.name.starts_with(increment_prefix) &&
+        absl::SimpleAtoi(file.name.substr(increment_prefix.size()), &base.value)) {
+      return base;
+    }
+  }
+  return {};
 }
 
 absl::Status make_file_error(int error_number, std::string_view action, const fs::path& path) {

@@ -30,6 +30,10 @@ class StreamIndex {
   std::vector<std::uint64_t> start_offsets_{0};
 };
 
+// The file whose presence makes a checkpoint incremental. The stored manifests of checkpoints and
+// backups have no field for that.
+[[nodiscard]] std::string format_increment_name(SequenceNumber base_sequence_number);
+
 absl::Status make_file_error(int error_number, std::string_view action,
                              const std::filesystem::path& path);
 absl::StatusOr<std::string> read_file(const std::filesystem::path& path, std::uint64_t offset,

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -37,9 +38,17 @@ class Database : public std::enable_shared_from_this<Database> {
   // compactions keep the rows that are live in `expiry`.
   [[nodiscard]] virtual std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry) = 0;
   // Fills `directory`, which must not exist, with hard links. Returns the names of the table files,
-  // starting with those that compaction should replace soonest.
+  // starting with those that compaction should replace soonest. With a base_sequence_number other
+  // than zero, see Storage::create_incremental_checkpoint().
   virtual absl::StatusOr<std::vector<std::string>> write_checkpoint(
-      const std::filesystem::path& directory) = 0;
+      const std::filesystem::path& directory, SequenceNumber base_sequence_number) = 0;
+
+  // Durably creates a database in `directory`, which must not exist, from this one's files and the
+  // incremental checkpoint of which increment_path is the increment. Returns the checksum of its
+  // rows. The caller removes `directory` after a failure.
+  virtual absl::StatusOr<DataChecksum> write_combination(
+      const std::filesystem::path& increment_path, const std::filesystem::path& directory,
+      const std::stop_token& stop_token) = 0;
 
   // See Storage::verify_files().
   virtual absl::Status verify_files(FileSelector is_selected) = 0;

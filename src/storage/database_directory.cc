@@ -42,6 +42,7 @@ DatabaseDirectory::DatabaseDirectory(const DiskStorageOptions& options,
                                      std::shared_ptr<BackgroundIo> io)
     : path_(options.directory),
       preserve_damaged_database_(options.preserve_damaged_database),
+      checksum_thread_count_(std::max(options.background_thread_count / 2, 1)),
       engine_(std::move(engine)),
       io_(std::move(io)),
       staging_(path_ / "staging", *engine_, io_->remover) {}
@@ -173,18 +174,22 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const 
 }
 
 absl::StatusOr<std::shared_ptr<Checkpoint>> DatabaseDirectory::create_checkpoint(
-    Database& database) {
+    Database& database, SequenceNumber base_sequence_number) {
   fs::path path;
   for (std::error_code ignored; path.empty() || fs::exists(path, ignored);) {
     path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
   }
-  const absl::StatusOr<std::vector<std::string>> names = database.write_checkpoint(path);
+  const absl::StatusOr<std::vector<std::string>> names =
+      database.write_checkpoint(path, base_sequence_number);
   if (!names.ok()) {
     return names.status();
   }
   QUORATE_DECLARE_OR_RETURN(
       checkpoint, DirectoryCheckpoint::open(std::move(path), database.get_state(), *names, io_,
                                             make_file_verifier(database)));
+  if (checkpoint->get_manifest().get_base_sequence_number()) {
+    checkpoint->start_checksum(database.take_snapshot({}), checksum_thread_count_);
+  }
   register_checkpoint(checkpoint);
   return checkpoint;
 }
@@ -225,9 +230,12 @@ void DatabaseDirectory::release_outdated_checkpoints(const Database& database) {
   lock.unlock();
   for (const std::weak_ptr<DirectoryCheckpoint>& entry : checkpoints) {
     const std::shared_ptr<DirectoryCheckpoint> checkpoint = entry.lock();
-    if (const std::uint64_t size =
-            checkpoint ? checkpoint->measure_replaced_size(database.get_directory()) : 0;
-        size > 0) {
+    if (checkpoint == nullptr) {
+      continue;
+    }
+    const absl::StatusOr<std::optional<DataChecksum>> checksum = checkpoint->get_checksum();
+    if (const std::uint64_t size = checkpoint->measure_replaced_size(database.get_directory());
+        size > 0 || (checksum.ok() && !*checksum)) {
       spdlog::warn("releasing a checkpoint because the disk is nearly full: retained_bytes={}",
                    size);
       checkpoint->release_prefix(checkpoint->get_manifest().get_total_size());

@@ -33,10 +33,12 @@ class DatabaseDirectory {
   absl::StatusOr<std::shared_ptr<Database>> replace_with_staged();
 
   // Precondition: `database` ingests nothing during the call.
-  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint(Database& database);
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint(
+      Database& database, SequenceNumber base_sequence_number);
   // Returns the leased checkpoints that open_current() found, once.
   std::vector<LeasedCheckpoint> take_leased_checkpoints(Database& database);
-  // Releases every checkpoint that retains a table file which `database` has replaced. Thread-safe.
+  // Releases every checkpoint that retains a table file which `database` has replaced, or whose
+  // checksum is being computed, which retains all of them. Thread-safe.
   void release_outdated_checkpoints(const Database& database);
   [[nodiscard]] const StagingDirectory& get_staging() const { return staging_; }
   [[nodiscard]] StagingDirectory& get_staging() { return staging_; }
@@ -55,6 +57,7 @@ class DatabaseDirectory {
 
   std::filesystem::path path_;
   std::function<void(const std::filesystem::path&)> preserve_damaged_database_;
+  int checksum_thread_count_;
   std::shared_ptr<DatabaseEngine> engine_;
   std::shared_ptr<BackgroundIo> io_;
   StagingDirectory staging_;

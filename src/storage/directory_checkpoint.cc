@@ -11,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* lease_file_name = "lease";
+constexpr const char* checksum_file_name = "checksum";
 // Verification runs at most this far ahead of the reads.
 constexpr std::size_t max_verification_count = 3;
 constexpr std::uint64_t max_verification_lead = std::uint64_t{64} << 20U;
@@ -64,6 +65,11 @@ std::pair<NodeId, std::shared_ptr<DirectoryCheckpoint>> DirectoryCheckpoint::reo
   if (!record) {
     return {};
   }
+  checkpoint->stored_checksum_ =
+      decode_file<DataChecksum>(checkpoint->directory_ / checksum_file_name);
+  if (record->manifest.get_base_sequence_number() && !checkpoint->stored_checksum_) {
+    return {};
+  }
   checkpoint->manifest_ = std::move(record->manifest);
   checkpoint->index_ = StreamIndex(checkpoint->manifest_);
   checkpoint->first_table_file_index_ = record->first_table_file_index;
@@ -79,10 +85,33 @@ std::pair<NodeId, std::shared_ptr<DirectoryCheckpoint>> DirectoryCheckpoint::reo
 }
 
 DirectoryCheckpoint::~DirectoryCheckpoint() {
+  checksum_.reset();
   verifications_.clear();
   if (!is_kept_) {
     background_io_->remover.remove_directory(directory_);
   }
+}
+
+void DirectoryCheckpoint::start_checksum(std::shared_ptr<const Snapshot> stored_rows,
+                                         int thread_count) {
+  checksum_.emplace([stored_rows = std::move(stored_rows), thread_count,
+                     path = directory_ / checksum_file_name](const std::stop_token& stop_token) {
+    absl::StatusOr<DataChecksum> checksum =
+        compute_stored_checksum(*stored_rows, thread_count, stop_token);
+    // A lost or damaged file costs the joiner another snapshot, after a restart of this process.
+    if (checksum.ok() && write_file(path, 0, encode(*checksum)).ok()) {
+      sync_path(path).IgnoreError();
+      sync_path(path.parent_path()).IgnoreError();
+    }
+    return checksum;
+  });
+}
+
+absl::StatusOr<std::optional<DataChecksum>> DirectoryCheckpoint::get_checksum() const {
+  if (stored_checksum_) {
+    return stored_checksum_;
+  }
+  return checksum_ ? checksum_->get_result() : Checkpoint::get_checksum();
 }
 
 absl::Status DirectoryCheckpoint::store_lease(NodeId recipient) {
@@ -138,6 +167,9 @@ void DirectoryCheckpoint::start_verifications(std::size_t file_index, std::uint6
 }
 
 void DirectoryCheckpoint::release_prefix(std::uint64_t size) {
+  if (checksum_ && size >= index_.get_total_size()) {
+    checksum_->cancel_computation();
+  }
   const std::scoped_lock lock(mutex_);
   for (const std::size_t end_index = index_.find_file_index(size); released_file_count_ < end_index;
        ++released_file_count_) {

@@ -8,10 +8,12 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
 
+#include "storage/background_checksum.h"
 #include "storage/background_io.h"
 #include "storage/checkpoint_files.h"
 
@@ -42,6 +44,10 @@ class DirectoryCheckpoint final : public Checkpoint {
   [[nodiscard]] std::uint64_t get_released_size() const override {
     return index_.get_start_offset(released_file_count_);
   }
+  // For an incremental checkpoint, before it is shared. stored_rows is at its position. Releasing
+  // the whole stream cancels the computation.
+  void start_checksum(std::shared_ptr<const Snapshot> stored_rows, int thread_count);
+  [[nodiscard]] absl::StatusOr<std::optional<DataChecksum>> get_checksum() const override;
   absl::Status store_lease(NodeId recipient) override;
   void keep_for_restart() override { is_kept_ = true; }
   // The size of the retained table files that `database_directory` no longer holds.
@@ -68,6 +74,9 @@ class DirectoryCheckpoint final : public Checkpoint {
   // The index of the first file of `live_file_names`.
   std::size_t first_table_file_index_ = 0;
   std::atomic<bool> is_kept_ = false;
+  // An incremental checkpoint has one of these. The second is from an earlier process.
+  std::optional<BackgroundChecksum> checksum_;
+  std::optional<DataChecksum> stored_checksum_;
   // Held during a read, so that its file is not truncated.
   mutable std::mutex mutex_;
   // By file index.

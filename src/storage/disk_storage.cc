@@ -72,7 +72,11 @@ class DiskStorage final : public Storage {
     return statistics;
   }
 
-  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override;
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override {
+    return create_incremental_checkpoint({});
+  }
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_incremental_checkpoint(
+      SequenceNumber base_sequence_number) override;
   absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
     return directory_.get_staging().begin(manifest);
   }
@@ -86,6 +90,10 @@ class DiskStorage final : public Storage {
     return directory_.get_staging().read_staged_checkpoint();
   }
   absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override;
+  absl::StatusOr<bool> combine_staged_checkpoint(
+      const std::optional<DataChecksum>& expected_checksum) override {
+    return directory_.get_staging().combine_increment(flusher_.get_database(), expected_checksum);
+  }
   absl::Status install_staged_checkpoint() override {
     return switch_database(directory_.replace_with_staged());
   }
@@ -168,13 +176,15 @@ void DiskStorage::resize_caches(Database& database, std::uint64_t database_memor
   }
 }
 
-absl::StatusOr<std::shared_ptr<Checkpoint>> DiskStorage::create_checkpoint() {
+absl::StatusOr<std::shared_ptr<Checkpoint>> DiskStorage::create_incremental_checkpoint(
+    SequenceNumber base_sequence_number) {
   if (absl::Status status = flush(); !status.ok()) {
     return status;
   }
   absl::StatusOr<std::shared_ptr<Checkpoint>> checkpoint;
-  flusher_.run_between_flushes(
-      [&](Database& database) { checkpoint = directory_.create_checkpoint(database); });
+  flusher_.run_between_flushes([&](Database& database) {
+    checkpoint = directory_.create_checkpoint(database, base_sequence_number);
+  });
   return checkpoint;
 }
 

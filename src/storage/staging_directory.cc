@@ -110,6 +110,7 @@ void StagingDirectory::remove_if_superseded(SequenceNumber applied_sequence_numb
   if (lock && staged_sequence_number_ && *staged_sequence_number_ <= applied_sequence_number &&
       (!last_use_time_ || SystemClock().get_monotonic_time() - *last_use_time_ > idle_timeout)) {
     wait_for_verification();
+    discard_combination();
     remover_.remove_directory(path_);
     staged_sequence_number_.reset();
   }
@@ -127,6 +128,7 @@ absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& 
     }
     return staged_size_;
   }
+  discard_combination();
   manifest_.reset();
   verified_file_count_ = 0;
   verification_status_ = absl::OkStatus();
@@ -214,6 +216,60 @@ void StagingDirectory::verify_remaining_files(const CheckpointManifest& manifest
   verified_file_count_ = manifest.files.size();
 }
 
+absl::StatusOr<bool> StagingDirectory::combine_increment(
+    std::shared_ptr<Database> database, const std::optional<DataChecksum>& expected_checksum) {
+  const std::scoped_lock lock(mutex_);
+  last_use_time_ = SystemClock().get_monotonic_time();
+  if (!manifest_ || !staged_sequence_number_ || get_missing_size() > 0) {
+    return absl::DataLossError(
+        fmt::format("staged checkpoint is incomplete at staged_size={}", staged_size_));
+  }
+  if (!combination_) {
+    verify_remaining_files(*manifest_);
+    QUORATE_RETURN_IF_ERROR(verification_status_);
+    combination_.emplace(
+        [database = std::move(database), directory = get_combination_path(),
+         increment_path = path_ / format_increment_name(manifest_->get_base_sequence_number())](
+            const std::stop_token& stop_token) {
+          return database->write_combination(increment_path, directory, stop_token);
+        });
+  }
+  const absl::StatusOr<std::optional<DataChecksum>> result = combination_->get_result();
+  const std::optional<DataChecksum> checksum = result.value_or(std::nullopt);
+  if (result.ok() && (!checksum || !expected_checksum || checksum == expected_checksum)) {
+    return has_expected_checksum_ = checksum && expected_checksum;
+  }
+  discard_combination();
+  QUORATE_RETURN_IF_ERROR(result.status());
+  return absl::DataLossError(
+      fmt::format("the combined files have hash={:016x} row_count={}, but the donor's have "
+                  "hash={:016x} row_count={}",
+                  checksum.value().hash, checksum.value().row_count, expected_checksum.value().hash,
+                  expected_checksum.value().row_count));
+}
+
+void StagingDirectory::discard_combination() {
+  has_expected_checksum_ = false;
+  if (combination_) {
+    combination_.reset();
+    remover_.remove_directory(get_combination_path());
+  }
+}
+
+// A crash leaves at most a directory without manifest_file_name, in which no transfer resumes.
+absl::Status StagingDirectory::replace_files_with_combination() {
+  absl::Status status = absl::DataLossError("the checksum of the combined files is not confirmed");
+  if (has_expected_checksum_) {
+    remover_.remove_directory(path_);
+    std::error_code error;
+    fs::rename(get_combination_path(), path_, error);
+    status = error ? make_file_error(error.value(), "rename", get_combination_path())
+                   : sync_path(path_.parent_path());
+  }
+  discard_combination();
+  return status;
+}
+
 absl::StatusOr<StorageState> StagingDirectory::finish() {
   const std::scoped_lock lock(mutex_);
   // The caller now renames or removes the directory.
@@ -228,6 +284,9 @@ absl::StatusOr<StorageState> StagingDirectory::finish() {
   status.Update(remove_tree(path_ / manifest_file_name));
   status.Update(remove_tree(path_ / donor_file_name));
   status.Update(sync_path(path_));
+  if (manifest->get_base_sequence_number()) {
+    status.Update(replace_files_with_combination());
+  }
   if (!status.ok()) {
     return absl::DataLossError(status.message());
   }

@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <filesystem>
 #include <future>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 
+#include "storage/background_checksum.h"
 #include "storage/checkpoint_files.h"
 #include "storage/database.h"
 #include "storage/file_remover.h"
@@ -25,6 +27,7 @@ class StagingDirectory {
         engine_(engine),
         remover_(remover),
         verification_batch_size_(verification_batch_size) {}
+  ~StagingDirectory() { discard_combination(); }
 
   // See the staging methods of Storage. Repeating begin() for a complete stream verifies it, which
   // leaves no such work for finish().
@@ -32,8 +35,10 @@ class StagingDirectory {
   absl::Status append_chunk(std::uint64_t offset, std::string_view chunk);
   absl::Status record_donor(NodeId donor) const;
   [[nodiscard]] std::optional<StagedCheckpoint> read_staged_checkpoint() const;
+  absl::StatusOr<bool> combine_increment(std::shared_ptr<Database> database,
+                                         const std::optional<DataChecksum>& expected_checksum);
   // Verifies the complete files, ends the staging and returns the state that they should
-  // hold.
+  // hold. The combination of an incremental checkpoint replaces them.
   absl::StatusOr<StorageState> finish();
   // Removes a checkpoint, also that of an earlier process, that the applied entries have reached,
   // unless its transfer continues.
@@ -53,6 +58,12 @@ class StagingDirectory {
   void start_verification_if_due();
   void wait_for_verification();
   void verify_remaining_files(const CheckpointManifest& manifest);
+  // DatabaseDirectory removes it at the next start, by its prefix.
+  [[nodiscard]] std::filesystem::path get_combination_path() const {
+    return path_.parent_path() / "temporary-combination";
+  }
+  void discard_combination();
+  absl::Status replace_files_with_combination();
 
   std::filesystem::path path_;
   DatabaseEngine& engine_;
@@ -70,6 +81,9 @@ class StagingDirectory {
   std::size_t verified_file_count_ = 0;
   absl::Status verification_status_;
   std::future<absl::Status> verification_;
+  // Writes and reads the directory get_combination_path(), for manifest_.
+  std::optional<BackgroundChecksum> combination_;
+  bool has_expected_checksum_ = false;
 };
 
 }  // namespace quorate

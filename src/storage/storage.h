@@ -70,6 +70,9 @@ struct CheckpointManifest {
     }
     return total_size;
   }
+  // Zero, unless the checkpoint is incremental. It then has only what a storage lacks that has
+  // flushed this entry.
+  [[nodiscard]] SequenceNumber get_base_sequence_number() const;
   friend bool operator==(const CheckpointManifest&, const CheckpointManifest&) = default;
   void serialize(auto& archive) { archive(checkpoint_id, state, files); }
 };
@@ -88,6 +91,11 @@ class Checkpoint {
   // Releases the files that lie entirely within the first `size` bytes of the stream.
   virtual void release_prefix(std::uint64_t size) = 0;
   [[nodiscard]] virtual std::uint64_t get_released_size() const = 0;
+  // For an incremental checkpoint: the checksum of all the storage's rows at its position. Nullopt
+  // while that is being computed. Cheap.
+  [[nodiscard]] virtual absl::StatusOr<std::optional<DataChecksum>> get_checksum() const {
+    return absl::NotFoundError("the checkpoint is not incremental");
+  }
   // Makes the checkpoint outlive a crash. `recipient` is zero for a backup.
   virtual absl::Status store_lease(NodeId recipient) = 0;
   // After store_lease(), makes it outlive its destructor too.
@@ -176,6 +184,12 @@ class Storage {
 
   // The checkpoint is at or after the position applied before the call. Blocks for a flush.
   virtual absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() = 0;
+  // The same, but incremental if that is considerably smaller. It outlives a restart only once its
+  // checksum is known.
+  virtual absl::StatusOr<std::shared_ptr<Checkpoint>> create_incremental_checkpoint(
+      SequenceNumber /*base_sequence_number*/) {
+    return create_checkpoint();
+  }
   // Returns the checkpoints that the previous process has left, once.
   virtual std::vector<LeasedCheckpoint> take_leased_checkpoints() { return {}; }
   // Prepares to receive the stream of `manifest` and returns the offset to continue from: what was
@@ -193,6 +207,14 @@ class Storage {
   // equals the staged size. ResourceExhausted: the rest fits the disk only after discard_all().
   // Internal: the disk has failed a write or a sync, and the node must stop.
   virtual absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) = 0;
+  // For a complete incremental checkpoint. The first call starts to combine it with the flushed
+  // files, beside them, and to read the result. Returns true once that has expected_checksum, which
+  // the installation requires. After an error, only a full checkpoint can succeed. Does not affect
+  // the current data.
+  virtual absl::StatusOr<bool> combine_staged_checkpoint(
+      const std::optional<DataChecksum>& /*expected_checksum*/) {
+    return absl::UnimplementedError("this storage takes only full checkpoints");
+  }
   // Verifies the complete staged checkpoint and replaces all data with it, atomically and durably.
   // DataLoss means that verification failed: the staged bytes are gone, the current data is intact
   // and the node may continue. Earlier snapshots stay readable.

@@ -83,8 +83,7 @@ void CheckpointLeases::renew_lease(Lease& lease) const {
   lease.expiry_time = parts_.thread.current_time + parts_.options.lease_timeout;
 }
 
-void CheckpointLeases::open_lease(const CheckpointRecipient& recipient,
-                                  SequenceNumber after_sequence_number,
+void CheckpointLeases::open_lease(const CheckpointRecipient& recipient, Requirements requirements,
                                   ManifestHandler handle_manifest) {
   const NodeId node = recipient.node;
   const auto previous = std::ranges::find_if(
@@ -95,7 +94,8 @@ void CheckpointLeases::open_lease(const CheckpointRecipient& recipient,
     }
     const CheckpointManifest& manifest = previous->checkpoint->get_manifest();
     if (previous->phase == Phase::sending &&
-        manifest.state.position.sequence_number > after_sequence_number &&
+        manifest.state.position.sequence_number > requirements.after_sequence_number &&
+        manifest.get_base_sequence_number() <= requirements.base_sequence_number &&
         parts_.group.get_log().contains(manifest.state.position)) {
       renew_lease(*previous);
       handle_manifest(&manifest);
@@ -114,8 +114,9 @@ void CheckpointLeases::open_lease(const CheckpointRecipient& recipient,
        .first_needed_sequence_number = parts_.storage.get_flushed_position().sequence_number + 1});
   parts_.thread.run_async(
       parts_.background_executor,
-      [&storage = parts_.storage, node]() -> absl::StatusOr<std::shared_ptr<Checkpoint>> {
-        QUORATE_DECLARE_OR_RETURN(checkpoint, storage.create_checkpoint());
+      [&storage = parts_.storage, node,
+       base = requirements.base_sequence_number]() -> absl::StatusOr<std::shared_ptr<Checkpoint>> {
+        QUORATE_DECLARE_OR_RETURN(checkpoint, storage.create_incremental_checkpoint(base));
         QUORATE_RETURN_IF_ERROR(checkpoint->store_lease(node));
         return checkpoint;
       },
@@ -193,14 +194,33 @@ std::size_t CheckpointLeases::start_read(NodeId node, const CheckpointRead& read
         return status;
       },
       [this, node, checkpoint_id = read.checkpoint_id](const absl::Status& status) {
-        Lease* failed_lease = status.ok() ? nullptr : find_lease(node, checkpoint_id);
-        if (failed_lease != nullptr && failed_lease->phase == Phase::sending) {
-          failed_lease->phase = Phase::sending_after_failure;
-          spdlog::warn("cannot donate a checkpoint: recipient={} error=\"{}\"",
-                       get_recipient_name(node), status.ToString());
+        if (Lease* failed_lease = status.ok() ? nullptr : find_lease(node, checkpoint_id)) {
+          record_failure(*failed_lease, status);
         }
       });
   return std::min({read.size, max_chunk_size, total_size - std::min(read.offset, total_size)});
+}
+
+void CheckpointLeases::record_failure(Lease& lease, const absl::Status& status) const {
+  if (lease.phase == Phase::sending) {
+    lease.phase = Phase::sending_after_failure;
+    spdlog::warn("cannot donate a checkpoint: recipient={} error=\"{}\"",
+                 get_recipient_name(lease.recipient.node), status.ToString());
+  }
+}
+
+absl::StatusOr<std::optional<DataChecksum>> CheckpointLeases::read_checksum(
+    NodeId node, std::uint64_t checkpoint_id) {
+  Lease* lease = find_lease(node, checkpoint_id);
+  if (lease == nullptr) {
+    return make_released_error(checkpoint_id);
+  }
+  renew_lease(*lease);
+  absl::StatusOr<std::optional<DataChecksum>> checksum = lease->checkpoint->get_checksum();
+  if (!checksum.ok()) {
+    record_failure(*lease, checksum.status());
+  }
+  return checksum;
 }
 
 void CheckpointLeases::cancel_lease(NodeId node, std::uint64_t checkpoint_id) {

@@ -24,6 +24,12 @@ class CheckpointLeases {
     Executor& background_executor;
     TransferBudget& budget;
   };
+  struct Requirements {
+    // The storage must have passed it.
+    SequenceNumber after_sequence_number;
+    // Unless it is zero, the checkpoint may be incremental, of this base or an earlier one.
+    SequenceNumber base_sequence_number;
+  };
   // The first entries that the recipients still need.
   struct LogPins {
     std::optional<SequenceNumber> of_nodes;
@@ -33,15 +39,17 @@ class CheckpointLeases {
   explicit CheckpointLeases(const Dependencies& dependencies);
   ~CheckpointLeases();
 
-  // Offers a checkpoint after after_sequence_number, which the storage must have passed. A node
-  // gets its earlier one if that is still usable; while its checkpoint is being created, further
-  // requests get no answer.
-  void open_lease(const CheckpointRecipient& recipient, SequenceNumber after_sequence_number,
+  // Offers a checkpoint. A node gets its earlier one if that is still usable; while its checkpoint
+  // is being created, further requests get no answer.
+  void open_lease(const CheckpointRecipient& recipient, Requirements requirements,
                   ManifestHandler handle_manifest);
   // A read without bytes only renews the lease. Others wait for the budget, and the handlers of one
   // recipient are invoked in order.
   void read_chunk(const CheckpointRecipient& recipient, const CheckpointRead& read,
                   ChunkHandler handle_chunk);
+  // See Checkpoint::get_checksum(). Renews the lease.
+  absl::StatusOr<std::optional<DataChecksum>> read_checksum(NodeId node,
+                                                            std::uint64_t checkpoint_id);
   void cancel_lease(NodeId node, std::uint64_t checkpoint_id);
   // Renews a backup's lease, or with is_complete releases its checkpoint. The log then stays pinned
   // for transfer_timeout, so that the handler can take the pin over.
@@ -74,6 +82,7 @@ class CheckpointLeases {
   // Returns false if there are too many backups, and all are running.
   bool make_room_for_backup();
   [[nodiscard]] Lease* find_lease(NodeId node, std::uint64_t checkpoint_id);
+  void record_failure(Lease& lease, const absl::Status& status) const;
   // Returns the size of the read.
   std::size_t start_read(NodeId node, const CheckpointRead& read, ChunkHandler handle_chunk);
   // Follows the node's heartbeats. Returns false once it has no more use for the lease.

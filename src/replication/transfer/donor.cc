@@ -159,8 +159,12 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
     parts_.sender.send_message(joiner, ManifestReply{});
     return;
   }
+  const SnapshotBase& base = request.base;
+  const bool has_base = base.sequence_number <= applied_sequence_number &&
+                        find_epoch_opening(parts_.group.get_log().get_stable_view().epoch_history,
+                                           base.sequence_number) == base.epoch_opening;
   parts_.leases.open_lease(
-      {joiner}, request.after_sequence_number,
+      {joiner}, {request.after_sequence_number, has_base ? base.sequence_number : SequenceNumber{}},
       [this, joiner](const absl::StatusOr<const CheckpointManifest*>& manifest) {
         parts_.sender.send_message(joiner,
                                    manifest.ok() ? ManifestReply{**manifest} : ManifestReply{});
@@ -183,6 +187,12 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
         send_reply(joiner, Channel::transfer, should_compress, ChunkReply{request, bytes},
                    bytes.size());
       });
+}
+
+void Donor::handle_request(NodeId joiner, const CheckpointChecksumRequest& request) {
+  const auto checksum = parts_.leases.read_checksum(joiner, request.checkpoint_id);
+  parts_.sender.send_message(joiner, CheckpointChecksumReply{request.checkpoint_id, !checksum.ok(),
+                                                             checksum.value_or(std::nullopt)});
 }
 
 std::optional<SequenceNumber> Donor::update_pins() {

@@ -47,6 +47,7 @@ class Donor {
   void handle_request(NodeId joiner, const ManifestRequest& request,
                       SequenceNumber applied_sequence_number);
   void handle_request(NodeId joiner, const ChunkRequest& request);
+  void handle_request(NodeId joiner, const CheckpointChecksumRequest& request);
   // Releases the pins of silent joiners, and returns the first entry that the others still need.
   [[nodiscard]] std::optional<SequenceNumber> update_pins();
 

@@ -37,12 +37,12 @@ Duration compute_donor_timeout(const ReplicaOptions& options, const SnapshotEffo
 
 SnapshotReceiver::SnapshotReceiver(const Dependencies& dependencies, Applier& applier,
                                    TransferProgress& progress, NodeId donor,
-                                   SequenceNumber after_sequence_number, std::uint64_t staged_size)
+                                   const ManifestRequest& request, std::uint64_t staged_size)
     : parts_(dependencies),
       applier_(applier),
       progress_(progress),
       donor_(donor),
-      after_sequence_number_(after_sequence_number),
+      manifest_request_(request),
       request_size_(std::min<std::uint64_t>(
           parts_.options.transfer_chunk_size,
           std::clamp(parts_.options.transfer_bytes_per_second / max_requests_per_second,
@@ -56,7 +56,10 @@ void SnapshotReceiver::send_due_requests() {
     return;
   }
   const ReplicaOptions& options = parts_.options;
-  if (phase_ == Phase::preparing || phase_ == Phase::installing) {
+  if (phase_ == Phase::comparing) {
+    compare_checksums();
+  }
+  if (!awaits_donor()) {
     // Installing a large checkpoint may outlast the donor's lease, and the log after it is needed
     // next.
     if (parts_.thread.current_time >= resend_time_) {
@@ -73,7 +76,7 @@ void SnapshotReceiver::send_due_requests() {
   if (current_time >= resend_time_) {
     resend_time_ = current_time + options.transfer_timeout;
     if (phase_ == Phase::awaiting_manifest) {
-      parts_.sender.send_message(donor_, ManifestRequest{after_sequence_number_});
+      parts_.sender.send_message(donor_, manifest_request_);
     } else if (requested_offset_ > received_offset_) {
       probe_offset_ = received_offset_;
       parts_.sender.send_message(donor_,
@@ -85,10 +88,55 @@ void SnapshotReceiver::send_due_requests() {
   }
   request_chunks();
   if (staged_offset_ == total_size_) {
-    QUORATE_ASSERT(manifest_.state.position.sequence_number > after_sequence_number_,
-                   "the checkpoint at position={} is not after sequence_number={}",
-                   manifest_.state.position, after_sequence_number_);
-    install_checkpoint();
+    QUORATE_ASSERT(
+        manifest_.state.position.sequence_number > manifest_request_.after_sequence_number,
+        "the checkpoint at position={} is not after sequence_number={}", manifest_.state.position,
+        manifest_request_.after_sequence_number);
+    if (is_incremental_) {
+      phase_ = Phase::comparing;
+    } else {
+      install_checkpoint();
+    }
+  }
+}
+
+bool SnapshotReceiver::awaits_donor() const {
+  return phase_ == Phase::awaiting_manifest || phase_ == Phase::receiving ||
+         (phase_ == Phase::comparing && !donor_checksum_);
+}
+
+void SnapshotReceiver::compare_checksums() {
+  if (!comparison_time_ || parts_.thread.current_time < *comparison_time_) {
+    return;
+  }
+  comparison_time_.reset();
+  if (!donor_checksum_) {
+    parts_.sender.send_message(donor_, CheckpointChecksumRequest{manifest_.checkpoint_id});
+  }
+  parts_.thread.run_async(
+      parts_.background_executor,
+      [&storage = parts_.storage, checksum = donor_checksum_] {
+        return storage.combine_staged_checkpoint(checksum);
+      },
+      [this, self = shared_from_this()](const absl::StatusOr<bool>& is_equal) {
+        comparison_time_ = parts_.thread.current_time + parts_.options.resend_timeout;
+        if (!is_equal.ok()) {
+          finish_transfer(is_equal.status());
+        } else if (*is_equal && !result_) {
+          install_checkpoint();
+        }
+      });
+}
+
+void SnapshotReceiver::handle_reply(const CheckpointChecksumReply& reply) {
+  if (phase_ != Phase::comparing || donor_checksum_ ||
+      reply.checkpoint_id != manifest_.checkpoint_id) {
+    return;
+  }
+  record_reply();
+  donor_checksum_ = reply.checksum;
+  if (reply.is_refused) {
+    finish_transfer(absl::UnavailableError("the donor has no checksum of the checkpoint"));
   }
 }
 
@@ -116,7 +164,7 @@ void SnapshotReceiver::record_reply() {
 }
 
 bool SnapshotReceiver::is_donor_silent() const {
-  return (phase_ == Phase::awaiting_manifest || phase_ == Phase::receiving) &&
+  return awaits_donor() &&
          parts_.thread.current_time - last_reply_time_ > 2 * parts_.options.transfer_timeout;
 }
 
@@ -187,12 +235,18 @@ void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
     return;
   }
   // A delayed reply to an earlier transfer's request.
-  if (reply.manifest->state.position.sequence_number <= after_sequence_number_) {
+  if (reply.manifest->state.position.sequence_number <= manifest_request_.after_sequence_number ||
+      reply.manifest->get_base_sequence_number() > manifest_request_.base.sequence_number) {
     return;
   }
   phase_ = Phase::preparing;
   manifest_ = *reply.manifest;
   total_size_ = manifest_.get_total_size();
+  if (const SequenceNumber base = manifest_.get_base_sequence_number()) {
+    is_incremental_ = true;
+    spdlog::info("the snapshot is incremental: base_sequence_number={} total_bytes={}", base,
+                 total_size_);
+  }
   parts_.thread.run_async(
       parts_.background_executor,
       [&storage = parts_.storage, manifest = manifest_,

@@ -42,14 +42,14 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
     Executor& background_executor;
   };
 
-  // The checkpoint must be later than after_sequence_number. staged_size is what an earlier process
-  // received from `donor`.
+  // staged_size is what an earlier process received from `donor`.
   SnapshotReceiver(const Dependencies& dependencies, Applier& applier, TransferProgress& progress,
-                   NodeId donor, SequenceNumber after_sequence_number, std::uint64_t staged_size);
+                   NodeId donor, const ManifestRequest& request, std::uint64_t staged_size);
 
   void send_due_requests();
   void handle_reply(const ManifestReply& reply);
   void handle_reply(const ChunkReply& reply);
+  void handle_reply(const CheckpointChecksumReply& reply);
 
   // True if the donor has not answered for a few seconds.
   [[nodiscard]] bool is_donor_silent() const;
@@ -72,16 +72,30 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   [[nodiscard]] const std::optional<absl::Status>& get_result() const { return result_; }
   // Whether it ended because the checkpoint fits the disk only without the current data.
   [[nodiscard]] bool is_blocked_by_current_data() const {
-    return phase_ == Phase::receiving && result_ && absl::IsResourceExhausted(*result_);
+    return phase_ == Phase::receiving && !is_incremental_ && result_ &&
+           absl::IsResourceExhausted(*result_);
+  }
+  // Whether it ended because this node cannot store or use an incremental checkpoint.
+  [[nodiscard]] bool needs_full_checkpoint() const {
+    return is_incremental_ && result_ && !result_->ok() && !absl::IsUnavailable(*result_);
   }
 
  private:
-  enum class Phase : std::uint8_t { awaiting_manifest, preparing, receiving, installing };
+  enum class Phase : std::uint8_t {
+    awaiting_manifest,
+    preparing,
+    receiving,
+    // An incremental checkpoint is combined with the storage's files, and both nodes read all rows.
+    comparing,
+    installing
+  };
 
   void record_reply();
   void check_donor();
   void request_chunks();
   void stage_received_chunks();
+  [[nodiscard]] bool awaits_donor() const;
+  void compare_checksums();
   void install_checkpoint();
   void finish_transfer(absl::Status status);
 
@@ -89,11 +103,15 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   Applier& applier_;
   TransferProgress& progress_;
   NodeId donor_;
-  SequenceNumber after_sequence_number_;
+  ManifestRequest manifest_request_;
   std::uint64_t request_size_;
   std::uint64_t window_size_;
   Phase phase_ = Phase::awaiting_manifest;
   CheckpointManifest manifest_;
+  bool is_incremental_ = false;
+  std::optional<DataChecksum> donor_checksum_;
+  // When to poll the donor and the storage for their checksums. Nullopt during a poll.
+  std::optional<MonotonicTime> comparison_time_ = MonotonicTime();
   std::uint64_t total_size_ = 0;
   // staged_offset_ <= received_offset_ <= requested_offset_
   std::uint64_t staged_offset_ = 0;

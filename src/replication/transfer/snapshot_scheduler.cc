@@ -206,13 +206,24 @@ bool SnapshotScheduler::check_disk_space() {
   return false;
 }
 
+SnapshotBase SnapshotScheduler::choose_base() const {
+  const SequenceNumber sequence_number = std::min(
+      parts_.storage.get_flushed_position().sequence_number, applier_.get_sequence_number());
+  const std::optional<EpochOpening> opening =
+      find_epoch_opening(applier_.get_view().epoch_history, sequence_number);
+  const bool is_allowed = get_condition() == StorageCondition::intact && !needs_full_snapshot_ &&
+                          applier_.get_cluster_version() >= ClusterVersion::v6;
+  return is_allowed && opening ? SnapshotBase{sequence_number, *opening} : SnapshotBase{};
+}
+
 void SnapshotScheduler::start_snapshot(NodeId donor, SequenceNumber after_sequence_number) {
   QUORATE_ASSERT(!receiver_ || receiver_->get_result(), "a snapshot from donor={} is in progress",
                  parts_.group.get_node_name(receiver_->get_donor()));
   const std::uint64_t staged_size = staged_ && staged_->donor == donor ? staged_->size : 0;
   staged_.reset();
-  receiver_ = std::make_shared<SnapshotReceiver>(parts_, applier_, progress_, donor,
-                                                 after_sequence_number, staged_size);
+  receiver_ = std::make_shared<SnapshotReceiver>(
+      parts_, applier_, progress_, donor, ManifestRequest{after_sequence_number, choose_base()},
+      staged_size);
 }
 
 void SnapshotScheduler::change_slow_donor() {
@@ -255,6 +266,7 @@ void SnapshotScheduler::advance_snapshot() {
   if (result->ok()) {
     spdlog::info("snapshot installed: position={}", applier_.get_state().position);
     change_policy_.end_transfer();
+    needs_full_snapshot_ = false;
   } else {
     handle_failure(*result);
   }
@@ -278,6 +290,7 @@ void SnapshotScheduler::handle_failure(const absl::Status& status) {
   spdlog::warn("snapshot transfer failed: donor={} error=\"{}\"",
                parts_.group.get_node_name(receiver_->get_donor()), status.ToString());
   donors_.record_failure(receiver_->get_donor(), parts_.thread.current_time);
+  needs_full_snapshot_ |= receiver_->needs_full_checkpoint();
   // A damaged storage that is current serves most reads, so it is worth more than the space.
   if (receiver_->is_blocked_by_current_data() && get_condition() != StorageCondition::suspended &&
       !progress_.is_needed_for_quorum() && request_data_discard_) {

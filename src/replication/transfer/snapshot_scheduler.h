@@ -41,6 +41,8 @@ class SnapshotScheduler {
   // Defers the replacement, and returns false, unless a second copy of the storage fits the disk.
   bool check_disk_space();
   void defer_replacement(Duration min_delay);
+  // Zero unless the snapshot may be incremental.
+  [[nodiscard]] SnapshotBase choose_base() const;
   void start_snapshot(NodeId donor, SequenceNumber after_sequence_number);
   // Begins again with another donor if that will finish sooner.
   void change_slow_donor();
@@ -59,6 +61,8 @@ class SnapshotScheduler {
   absl::AnyInvocable<void()> request_data_discard_;
   std::shared_ptr<SnapshotReceiver> receiver_;
   DonorChangePolicy change_policy_{parts_.options};
+  // An incremental snapshot has failed on this node, and no snapshot has been installed since.
+  bool needs_full_snapshot_ = false;
   // What an earlier process staged, until this one starts a transfer.
   std::optional<StagedCheckpoint> staged_ = parts_.storage.read_staged_checkpoint();
   // When another donor than that of staged_ was first available.

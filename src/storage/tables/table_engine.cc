@@ -1,10 +1,15 @@
 #include "storage/tables/table_engine.h"
 
+#include <set>
 #include <utility>
 
+#include "common/framed_record.h"
 #include "common/status_macros.h"
+#include "storage/background_checksum.h"
+#include "storage/checkpoint_files.h"
 #include "storage/damage_marker.h"
 #include "storage/periodic_thread.h"
+#include "storage/tables/increment.h"
 #include "storage/tables/merge_workers.h"
 #include "storage/tables/migration.h"
 
@@ -35,6 +40,45 @@ absl::Status check_open_file_limit(std::size_t file_count) {
   return reserve.count_client_descriptors() > 0
              ? absl::OkStatus()
              : absl::FailedPreconditionError(reserve.describe_shortage());
+}
+
+// Both nodes read all their rows to compare checksums, so an increment must save this share.
+constexpr double min_increment_saving = 0.1;
+
+std::uint64_t sum_file_sizes(const tables::Manifest& manifest) {
+  std::uint64_t size = 0;
+  for (const tables::TableDescriptor& file : manifest.files) {
+    size += file.file_size;
+  }
+  return size;
+}
+
+// Returns the manifest of the files that the checkpoint needs.
+tables::Manifest store_checkpoint_manifest(const tables::Layout& layout, const StorageState& state,
+                                           SequenceNumber base_sequence_number,
+                                           FileSystem& destination) {
+  tables::Manifest manifest = make_manifest(layout, state);
+  if (base_sequence_number) {
+    tables::Increment increment = make_increment(layout, state, base_sequence_number);
+    if (static_cast<double>(sum_file_sizes(increment.manifest)) <
+        (1 - min_increment_saving) * static_cast<double>(sum_file_sizes(manifest))) {
+      const auto file =
+          destination
+              .open_file(format_increment_name(base_sequence_number), OpenMode::create_if_missing)
+              .value();
+      tables::throw_if_error(file->write_bytes(0, frame_record(encode(increment))));
+      tables::throw_if_error(file->sync());
+      return std::move(increment.manifest);
+    }
+  }
+  tables::ManifestFiles(destination).store_manifest(manifest);
+  return manifest;
+}
+
+void link_file(const fs::path& source, const fs::path& directory) {
+  std::error_code error;
+  fs::create_hard_link(source, directory / source.filename(), error);
+  tables::throw_if_error(absl::ErrnoToStatus(error.value(), "cannot link " + source.string()));
 }
 
 class TableDatabase final : public Database {
@@ -95,19 +139,22 @@ class TableDatabase final : public Database {
   [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry) override {
     return store_->take_snapshot(std::move(expiry), shared_from_this());
   }
-  absl::StatusOr<std::vector<std::string>> write_checkpoint(const fs::path& directory) override {
+  absl::StatusOr<std::vector<std::string>> write_checkpoint(
+      const fs::path& directory, SequenceNumber base_sequence_number) override {
     const std::shared_ptr<const tables::Layout> layout = store_->get_layout();
     std::vector<std::string> names;
     absl::Status status = tables::catch_error([&] {
-      const std::unique_ptr<FileSystem> destination = open_posix_file_system(directory).value();
-      tables::ManifestFiles(*destination).store_manifest(make_manifest(*layout, get_state()));
+      const tables::Manifest manifest = store_checkpoint_manifest(
+          *layout, get_state(), base_sequence_number, *open_posix_file_system(directory).value());
+      std::set<tables::FileNumber> numbers;
+      for (const tables::TableDescriptor& file : manifest.files) {
+        numbers.insert(file.number);
+        names.push_back(tables::format_table_name(file.number));
+      }
       for (const tables::TableFile* file : layout->list_files()) {
-        const std::string& name =
-            names.emplace_back(tables::format_table_name(file->get_descriptor().number));
-        file->restore_if_deleted();
-        std::error_code error;
-        fs::create_hard_link(directory_ / name, directory / name, error);
-        tables::throw_if_error(absl::ErrnoToStatus(error.value(), "cannot link " + name));
+        if (numbers.contains(file->get_descriptor().number)) {
+          link_table_file(*file, directory);
+        }
       }
     });
     if (!status.ok()) {
@@ -115,6 +162,20 @@ class TableDatabase final : public Database {
       return status;
     }
     return names;
+  }
+  absl::StatusOr<DataChecksum> write_combination(const fs::path& increment_path,
+                                                 const fs::path& directory,
+                                                 const std::stop_token& stop_token) override {
+    QUORATE_DECLARE_OR_RETURN(destination, open_posix_file_system(directory));
+    QUORATE_RETURN_IF_ERROR(tables::catch_error(
+        [&] { combine_files(increment_path, directory, *destination, stop_token); }));
+    QUORATE_DECLARE_OR_RETURN(
+        store, TableStore::open(*destination, {.key_prefix_rule = options_.key_prefix_rule,
+                                               .access_mode = AccessMode::read_only}));
+    store->set_direct_io(io_->bypasses_page_cache);
+    store->resize_caches(choose_max_file_size(options_));
+    return compute_stored_checksum(*store->take_snapshot({}), choose_thread_count(options_),
+                                   stop_token);
   }
 
   absl::Status verify_files(FileSelector is_selected) override {
@@ -146,6 +207,48 @@ class TableDatabase final : public Database {
   void mark_obsolete() override { is_obsolete_ = true; }
 
  private:
+  void link_table_file(const tables::TableFile& file, const fs::path& directory) const {
+    file.restore_if_deleted();
+    link_file(directory_ / tables::format_table_name(file.get_descriptor().number), directory);
+  }
+  void combine_files(const fs::path& increment_path, const fs::path& directory,
+                     FileSystem& destination, const std::stop_token& stop_token) const {
+    const auto received =
+        open_posix_file_system(increment_path.parent_path(), AccessMode::read_only).value();
+    const auto increment =
+        read_record<tables::Increment>(
+            *received->open_file(increment_path.filename().native(), OpenMode::existing).value(), 0,
+            increment_path.native())
+            .value();
+    // A flush may run meanwhile, so these are bounds of the layout's position.
+    const SequenceNumber lower_bound = get_state().position.sequence_number;
+    const std::shared_ptr<const tables::Layout> layout = store_->get_layout();
+    const SequenceNumber upper_bound = get_state().position.sequence_number;
+    if (lower_bound < increment.base_sequence_number ||
+        upper_bound > increment.manifest.state.position.sequence_number ||
+        has_damage_marker(directory_)) {
+      throw tables::TableError(absl::FailedPreconditionError(fmt::format(
+          "the storage at sequence_number={} is damaged, or is not between the increment's base={} "
+          "and position={}",
+          upper_bound, increment.base_sequence_number, increment.manifest.state.position)));
+    }
+    const auto check_copy = [&](std::uint64_t file_size) {
+      if (stop_token.stop_requested()) {
+        throw tables::TableError(absl::CancelledError("the combination was cancelled"));
+      }
+      if (get_free_disk_size(directory) < options_.reserved_disk_size + file_size) {
+        throw tables::TableError(absl::ResourceExhaustedError(
+            fmt::format("no disk space to renumber a received file of {} bytes", file_size)));
+      }
+    };
+    write_combined_store(*layout, increment,
+                         {*received, destination,
+                          [&](const tables::TableFile& file) { link_table_file(file, directory); },
+                          [&](const std::string& name) {
+                            link_file(increment_path.parent_path() / name, directory);
+                          },
+                          check_copy});
+  }
   void start_threads() {
     choose_io_mode();
     workers_.emplace(*store_, merge_pacer_, choose_thread_count(options_));

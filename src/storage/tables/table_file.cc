@@ -243,7 +243,7 @@ std::vector<RibbonFilter::Plane> TableFile::read_planes(FilterLocation location,
   return planes;
 }
 
-void TableFile::verify_sections() const {
+void TableFile::read_sections(absl::FunctionRef<void(std::string_view)> handle_contents) const {
   constexpr std::uint64_t read_ahead_size = std::uint64_t{1} << 20U;
   const std::shared_ptr<const BlockIndex> index = load_index();
   Chunk chunk({});
@@ -256,12 +256,19 @@ void TableFile::verify_sections() const {
     if (!chunk.contains(block)) {
       throw_damage(get_path(), "has a block after its data");
     }
-    verify_section(chunk, block);
+    handle_contents(verify_section(chunk, block));
   }
-  verify_section(read_chunk(descriptor_.samples), descriptor_.samples);
+  for (const Section section : {descriptor_.index, descriptor_.samples}) {
+    handle_contents(verify_section(read_chunk(section), section));
+  }
   for (const FilterLocation location : {descriptor_.key_filter, descriptor_.prefix_filter}) {
-    if (location.word_count > 0) {
-      std::ignore = read_planes(location, 0, RibbonFilter::max_plane_count);
+    if (location.word_count == 0) {
+      continue;
+    }
+    chunk =
+        read_chunk({location.offset, location.locate_plane(RibbonFilter::max_plane_count).begin});
+    for (std::size_t plane_index = 0; plane_index < RibbonFilter::max_plane_count; ++plane_index) {
+      handle_contents(verify_section(chunk, location.locate_plane(plane_index)));
     }
   }
 }

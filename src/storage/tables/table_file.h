@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/descriptor_reserve.h"
 #include "common/file_system.h"
 #include "storage/tables/block_index.h"
@@ -116,8 +118,12 @@ class TableFile : public std::enable_shared_from_this<TableFile> {
   [[nodiscard]] std::vector<RibbonFilter::Plane> read_planes(FilterLocation location,
                                                              std::size_t first_index,
                                                              std::size_t end_index) const;
-  // Reads and checks every section before the footer.
-  void verify_sections() const;
+  // Reads and checks every section before the footer, and passes their contents in the file's
+  // order.
+  void read_sections(absl::FunctionRef<void(std::string_view)> handle_contents) const;
+  void verify_sections() const {
+    read_sections([](std::string_view) {});
+  }
   // If the file's name has been deleted, copies the open file back to it. Precondition: a layout
   // that the caller holds lists the file.
   void restore_if_deleted() const;

@@ -58,10 +58,28 @@ void SectionWriter::write_buffer() {
   written_size_ += std::exchange(buffered_size_, 0);
 }
 
-std::shared_ptr<File> SectionWriter::finish_file() {
+std::shared_ptr<File> SectionWriter::finish_file(TableDescriptor& descriptor) {
+  constexpr std::size_t ending_size = sizeof(std::uint32_t) + checksum_size;
+  descriptor.file_size = 0;
+  std::string footer = encode(descriptor.get_format_version(), descriptor);
+  const std::uint64_t offset = get_size();
+  descriptor.file_size = round_up_to_page(offset + footer.size() + ending_size);
+  footer.resize(descriptor.file_size - offset - ending_size);
+  Encoder(footer).write_fixed(static_cast<std::uint32_t>(descriptor.file_size - offset));
+  append_section(footer);
   write_buffer();
   throw_if_error(file_->sync());
   return std::move(file_);
+}
+
+TableDescriptor copy_table_file(const TableFile& source, TableContext& destination,
+                                FileNumber number) {
+  SectionWriter sections(destination, number, /*pacer=*/nullptr);
+  source.read_sections([&](std::string_view contents) { sections.append_section(contents); });
+  TableDescriptor descriptor = source.get_descriptor();
+  descriptor.number = number;
+  sections.finish_file(descriptor);
+  return descriptor;
 }
 
 TableWriter::TableWriter(TableContext& context, FileNumber number, const KeyPrefixRule& prefix_rule,
@@ -172,16 +190,6 @@ RibbonFilter TableWriter::write_filter(std::vector<KeyHash> hashes, FilterLocati
   return filter;
 }
 
-void TableWriter::write_footer() {
-  constexpr std::size_t ending_size = sizeof(std::uint32_t) + checksum_size;
-  std::string footer = encode(descriptor_.get_format_version(), descriptor_);
-  const std::uint64_t offset = sections_.get_size();
-  descriptor_.file_size = round_up_to_page(offset + footer.size() + ending_size);
-  footer.resize(descriptor_.file_size - offset - ending_size);
-  Encoder(footer).write_fixed(static_cast<std::uint32_t>(descriptor_.file_size - offset));
-  sections_.append_section(footer);
-}
-
 Extent TableWriter::finish_table(SequenceNumber sequence_number) {
   write_block();
   end_current_table();
@@ -194,9 +202,9 @@ Extent TableWriter::finish_table(SequenceNumber sequence_number) {
   descriptor_.samples = sections_.append_section(encode(samples_));
   RibbonFilter key_filter = write_filter(std::move(key_hashes_), descriptor_.key_filter);
   RibbonFilter prefix_filter = write_filter(std::move(prefix_hashes_), descriptor_.prefix_filter);
-  write_footer();
+  std::shared_ptr<File> written_file = sections_.finish_file(descriptor_);
 
-  auto file = std::make_shared<TableFile>(context_, descriptor_, sections_.finish_file());
+  auto file = std::make_shared<TableFile>(context_, descriptor_, std::move(written_file));
   file->key_filter.planes = std::move(key_filter);
   file->prefix_filter.planes = std::move(prefix_filter);
   context_.index_cache.insert(descriptor_.number, std::move(index));

@@ -21,8 +21,8 @@ class SectionWriter {
   // Appends one section.
   Section append_pieces(std::span<const std::string_view> pieces);
   [[nodiscard]] std::uint64_t get_size() const { return written_size_ + buffered_size_; }
-  // Syncs the contents, but not the name. Precondition: the size is a multiple of page_size.
-  std::shared_ptr<File> finish_file();
+  // Appends the footer, and sets descriptor.file_size. Syncs the contents, but not the name.
+  std::shared_ptr<File> finish_file(TableDescriptor& descriptor);
 
  private:
   void append_bytes(std::string_view bytes);
@@ -38,6 +38,10 @@ class SectionWriter {
   std::size_t buffered_size_ = 0;
   std::uint64_t written_size_ = 0;
 };
+
+// Writes `source` under another number, which every checksum includes. Throws TableError.
+TableDescriptor copy_table_file(const TableFile& source, TableContext& destination,
+                                FileNumber number);
 
 // Writes one table file. Throws TableError, and then leaves the file to the caller.
 class TableWriter {
@@ -63,7 +67,6 @@ class TableWriter {
   void end_current_table();
   void add_samples(const StoredRow& row);
   RibbonFilter write_filter(std::vector<KeyHash> hashes, FilterLocation& location);
-  void write_footer();
 
   TableContext& context_;
   const KeyPrefixRule& prefix_rule_;

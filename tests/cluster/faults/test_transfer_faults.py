@@ -1,7 +1,9 @@
 """State transfer when donors, joiners and power fail in the middle of it."""
 
+import time
+
 import pytest
-from cluster import wait_until
+from cluster import DEFAULT_TIMEOUT, wait_until
 from fault_cluster import SCALE
 
 pytestmark = pytest.mark.resource_intensive
@@ -86,6 +88,38 @@ def test_power_loss_during_a_transfer(cluster, kind):
         cluster.cut_power(powered_off_nodes)
         cluster.restart_nodes(powered_off_nodes)
     cluster.check_history()
+
+
+@pytest.mark.parametrize("cluster", [{"log_retention_size": "1MiB"}], indirect=True)
+def test_power_loss_during_an_incremental_snapshot(cluster):
+    """The power fails as soon as each directory of the installation is seen."""
+    joiner, other = cluster.get_node("east-1"), cluster.get_node("east-2")
+    storage = joiner.data_directory / "storage"
+    other.execute_sql("CREATE TABLE expiring (id int PRIMARY KEY) WITH (ttl = '5 seconds')")
+    other.execute_sql("INSERT INTO expiring SELECT generate_series(1, 10000)")
+    cluster.write_bulk_rows(other, 128)
+    other.execute_sql("ALTER TABLE bulk RENAME TO archive")
+    for round_index in range(SCALE):
+        joiner.stop_process()
+        evict_missed_entries(cluster, joiner, other.get_status()["durable_sequence_number"])
+        (database,) = storage.glob("database-*")
+        next_name = f"database-{int(database.name.split('-')[1]) + 1}"
+        cluster.restart_nodes([joiner])
+        for name in ("staging", "temporary-combination", "temporary-combination/MANIFEST-b", next_name):
+            deadline = time.monotonic() + DEFAULT_TIMEOUT
+            while not (storage / name).exists() and not (storage / next_name).exists():
+                assert time.monotonic() < deadline, joiner.read_log()[-4000:]
+                time.sleep(0.001)
+            includes_donor = name == "temporary-combination" or round_index % 2 == 1
+            powered_off_nodes = [joiner, other] if includes_donor else [joiner]
+            cluster.cut_power(powered_off_nodes)
+            cluster.restart_nodes(powered_off_nodes)
+            wait_until(joiner.has_started, "the joiner has opened its storage")
+        cluster.wait_for_commits()
+        other.execute_sql("TRUNCATE bulk")
+    cluster.check_history()
+    assert "the snapshot is incremental" in joiner.read_log()
+    assert "DATA_LOSS" not in joiner.read_log()
 
 
 @pytest.mark.parametrize("cluster", [SHORT_LOG], indirect=True)

@@ -61,7 +61,7 @@ class SnapshotTransferTest : public testing::Test {
         SnapshotReceiver::Dependencies{joiner_node.options, joiner_node.thread, joiner_node.group,
                                        joiner_node.sender, *joiner_node.storage,
                                        joiner_node.executor},
-        applier, progress, donor_node.id, SequenceNumber{}, 0);
+        applier, progress, donor_node.id, ManifestRequest{}, 0);
   }
   void restart_donor() {
     donor.reset();

@@ -558,6 +558,95 @@ TEST_F(DiskStorageTest, CheckpointTransferResumesAfterARestartAndKeepsOldSnapsho
   EXPECT_EQ(open_storage("joiner")->get_applied_state(), StorageState{});
 }
 
+// The joiner has the donor's first rows in other files, and misses later commits.
+class IncrementalCheckpointTest : public DiskStorageTest {
+ protected:
+  void create_checkpoint(std::string_view joiner_key = "shared") {
+    std::string mutations;
+    for (int index = 0; index < 5000; ++index) {
+      append_mutation(mutations, {MutationKind::put, fmt::format("z{:06}", index),
+                                  fmt::format("{:x}{:x}{:x}", random(), random(), random())});
+    }
+    std::string joiner_mutations;
+    append_mutation(joiner_mutations,
+                    {MutationKind::put, fmt::format("z000000{}", joiner_key), ""});
+    std::string donor_mutations;
+    append_mutation(donor_mutations, {MutationKind::put, "z000000shared", ""});
+    apply({mutations, donor_mutations});
+    ASSERT_OK(joiner->apply({{{{1}, mutations}, {{2}, joiner_mutations}}}, state));
+    ASSERT_OK(joiner->flush());
+    ASSERT_OK(storage->flush());
+    apply_random_batches(10);
+    checkpoint = storage->create_incremental_checkpoint({2}).value();
+    ASSERT_EQ(checkpoint->get_manifest().get_base_sequence_number(), SequenceNumber{2});
+    ASSERT_TRUE(wait_until([&] { return checkpoint->get_checksum().value().has_value(); }));
+  }
+  absl::Status stage_and_combine() {
+    stage_until(*checkpoint, *joiner, checkpoint->get_manifest().get_total_size());
+    absl::StatusOr<bool> result;
+    EXPECT_TRUE(wait_until([&] {
+      result = joiner->combine_staged_checkpoint(checkpoint->get_checksum().value());
+      return result.value_or(true);
+    }));
+    return result.status();
+  }
+  void restart_joiner() {
+    joiner.reset();
+    joiner = open_storage("joiner");
+  }
+
+  std::unique_ptr<Storage> joiner = open_storage("joiner");
+  std::shared_ptr<Checkpoint> checkpoint;
+};
+
+TEST_F(IncrementalCheckpointTest, InstallationAfterRestartsOfBothNodesMatchesTheModel) {
+  create_checkpoint();
+  EXPECT_LT(checkpoint->get_manifest().get_total_size(),
+            storage->get_statistics().disk_byte_count / 2);
+  EXPECT_EQ(checkpoint->get_checksum().value(), compute_checksum(*model->get_snapshot()).value());
+  ASSERT_OK(stage_and_combine());
+  ASSERT_OK(checkpoint->store_lease(NodeId{1}));
+  std::exchange(checkpoint, nullptr)->keep_for_restart();
+  storage.reset();
+  storage = open_storage("node");
+  checkpoint = storage->take_leased_checkpoints().at(0).checkpoint;
+  restart_joiner();
+  EXPECT_EQ(joiner->get_applied_state().position.sequence_number, SequenceNumber{2});
+  EXPECT_EQ(joiner->begin_staging(checkpoint->get_manifest()).value(),
+            checkpoint->get_manifest().get_total_size());
+
+  ASSERT_OK(stage_and_combine());
+  ASSERT_OK(joiner->install_staged_checkpoint());
+  expect_equal_snapshots(*joiner->get_snapshot(), *model->get_snapshot());
+  restart_joiner();
+  expect_equal_snapshots(*joiner->get_snapshot(), *model->get_snapshot());
+  EXPECT_EQ(std::distance(fs::directory_iterator(root / "joiner"), {}), 1);
+}
+
+TEST_F(IncrementalCheckpointTest, OtherRowsAreDetectedAndTheCurrentDataStays) {
+  create_checkpoint("stray");
+  const DataChecksum expected_checksum = compute_checksum(*joiner->get_snapshot()).value();
+  EXPECT_THAT(stage_and_combine().message(), testing::HasSubstr("but the donor's have"));
+  EXPECT_TRUE(absl::IsDataLoss(joiner->install_staged_checkpoint()));
+  restart_joiner();
+  EXPECT_EQ(compute_checksum(*joiner->get_snapshot()).value(), expected_checksum);
+}
+
+TEST_F(IncrementalCheckpointTest, AStorageBeforeTheBaseRefusesIt) {
+  create_checkpoint();
+  ASSERT_OK(joiner->discard_all());
+  EXPECT_TRUE(absl::IsFailedPrecondition(stage_and_combine()));
+}
+
+TEST_F(IncrementalCheckpointTest, ItIsFullIfEveryFileIsNewerThanTheBase) {
+  create_checkpoint();
+  EXPECT_EQ(storage->create_incremental_checkpoint({1})
+                .value()
+                ->get_manifest()
+                .get_base_sequence_number(),
+            SequenceNumber{});
+}
+
 TEST_F(DiskStorageTest, DirectCompactionsAndCheckpointReadsMatchTheModel) {
   DiskStorageOptions options = make_options("direct");
   options.page_cache_size = 0;

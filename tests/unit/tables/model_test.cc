@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 
 #include "store_fixture.h"
 
@@ -13,14 +12,7 @@ namespace {
 class ModelTest : public StoreFixture {
  protected:
   void run_histories(bool has_faults) {
-    const auto read_variable = [](const char* name, std::uint64_t default_value) -> std::uint64_t {
-      const char* text = std::getenv(name);
-      return text != nullptr ? std::stoull(text) : default_value;
-    };
-    const std::uint64_t first_seed = read_variable("QUORATE_FIRST_SEED", 1);
-    const std::uint64_t end_seed = first_seed + read_variable("QUORATE_SEED_COUNT", 12);
-    for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
-      SCOPED_TRACE(fmt::format("seed={}", seed));
+    const std::uint64_t seed_count = run_seeds(12, [&](std::uint64_t seed) {
       options.max_file_size = std::uint64_t{8} << (10 + seed % 4 * 2);
       options.allows_format_v2 = [](const StorageState& state) {
         return state.position.sequence_number.value > 30;
@@ -39,8 +31,8 @@ class ModelTest : public StoreFixture {
       store->run_maintenance();
       EXPECT_EQ(disk->list_files()->size(),
                 store->get_layout()->list_files().size() + manifest_file_names.size());
-    }
-    EXPECT_GT(completed_step_count_, 20 * (end_seed - first_seed));
+    });
+    EXPECT_GT(completed_step_count_, 20 * seed_count);
   }
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <map>
 #include <memory>
 #include <string>
@@ -78,6 +79,21 @@ struct Model {
 // A store on a simulated disk. A key's first byte is its table, and its first three are its prefix.
 class StoreFixture : public testing::Test {
  protected:
+  // Runs until the first failure, and returns the number of seeds that were selected.
+  static std::uint64_t run_seeds(std::uint64_t default_count,
+                                 absl::FunctionRef<void(std::uint64_t)> run_seed) {
+    const auto read_variable = [](const char* name, std::uint64_t default_value) -> std::uint64_t {
+      const char* text = std::getenv(name);
+      return text != nullptr ? std::stoull(text) : default_value;
+    };
+    const std::uint64_t first_seed = read_variable("QUORATE_FIRST_SEED", 1);
+    const std::uint64_t seed_count = read_variable("QUORATE_SEED_COUNT", default_count);
+    for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+      SCOPED_TRACE(fmt::format("seed={}", seed));
+      run_seed(seed);
+    }
+    return seed_count;
+  }
   void create_store(std::uint64_t seed = 1) {
     store.reset();
     random = simulation::Random(seed);
