@@ -105,7 +105,12 @@ def test_power_loss_during_an_incremental_snapshot(cluster):
         (database,) = storage.glob("database-*")
         next_name = f"database-{int(database.name.split('-')[1]) + 1}"
         cluster.restart_nodes([joiner])
-        for name in ("staging", "temporary-combination", "temporary-combination/MANIFEST-b", next_name):
+        for name in (
+            "staging",
+            "temporary-combination",
+            "temporary-combination/MANIFEST-b",
+            next_name,
+        ):
             deadline = time.monotonic() + DEFAULT_TIMEOUT
             while not (storage / name).exists() and not (storage / next_name).exists():
                 assert time.monotonic() < deadline, joiner.read_log()[-4000:]
@@ -152,15 +157,20 @@ def test_a_joiner_discards_its_data_if_the_snapshot_needs_the_space(cluster):
     joiner = cluster.get_node("east-1")
     other = cluster.get_node("east-2")
 
-    cluster.write_bulk_rows(joiner, 320)
+    # An incremental snapshot omits at most the archive, so it does not fit either.
+    cluster.write_bulk_rows(joiner, 64)
+    joiner.execute_sql("ALTER TABLE bulk RENAME TO archive")
+    cluster.write_bulk_rows(joiner, 256)
     expected_incarnation = joiner.get_status()["incarnation"]
     joiner.stop_process()
+    other.execute_sql("TRUNCATE bulk")
+    cluster.write_bulk_rows(other, 64)
     evict_missed_entries(cluster, joiner, other.get_status()["durable_sequence_number"])
-    snapshot_size = other.execute_sql("SELECT count(*) FROM bulk")[0][0] << 16
-    # A start may free everything but the rows. The joiner then still lacks 32 MiB.
+    snapshot_size = 64 * mebibyte + (other.execute_sql("SELECT count(*) FROM bulk")[0][0] << 16)
+    # A start may free everything but the rows. The joiner then still lacks 96 MiB.
     used_size = sum(path.stat().st_size for path in joiner.data_directory.rglob("*"))
     freeable_size = used_size - 320 * mebibyte
-    free_size = max(reserved_size + snapshot_size - freeable_size - 32 * mebibyte, 16 * mebibyte)
+    free_size = max(reserved_size + snapshot_size - freeable_size - 96 * mebibyte, 16 * mebibyte)
     with cluster.volumes[joiner].fill_disk(free_size):
         cluster.restart_nodes([joiner])
         joiner.wait_for_state("synced")

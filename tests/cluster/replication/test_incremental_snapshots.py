@@ -32,7 +32,9 @@ def evict_missed_entries(nodes):
             for _ in range(8):
                 connection.execute(upsert, [os.urandom(MEBIBYTE)])
             statuses = [node.get_status() for node in nodes]
-            return all(each["first_retained_sequence_number"] > sequence_number for each in statuses)
+            return all(
+                each["first_retained_sequence_number"] > sequence_number for each in statuses
+            )
 
         wait_until(has_evicted, "the logs have evicted the missed entries")
 

@@ -1,6 +1,8 @@
 // A donor and a snapshot receiver, connected directly and driven by a manual clock.
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "log/log.h"
 #include "manual_runtime.h"
@@ -9,12 +11,14 @@
 #include "replication/transfer/donor.h"
 #include "replication/transfer/snapshot_receiver.h"
 #include "simulated_file_system.h"
+#include "storage/disk_storage.h"
 #include "support/memory_storage.h"
 
 namespace quorate::simulation {
 namespace {
 
 constexpr LogPosition checkpoint_position{{1}, {10}};
+constexpr EpochOpening epoch_opening{{{1}, {1}}, BootId{7}};
 
 // Its log has entries 1 to 20. Nothing runs apply_executor, so an installation never ends.
 struct TestNode {
@@ -32,12 +36,13 @@ struct TestNode {
   ManualExecutor apply_executor;
   ReplicaOptions options{.transfer_chunk_size = 2000};
   ProtocolThread thread{.post_event = [this](Task task) { executor.post(std::move(task)); }};
-  GroupMember group{{.node = id},
-                    {},
-                    {.promised_epoch = {1}},
-                    LogIndex({}, {{{1}, {1}}}, {{1}, {20}}, {View{}}, {}),
-                    {},
-                    {}};
+  GroupMember group{
+      {.node = id},
+      {},
+      {.promised_epoch = {1}},
+      LogIndex({}, {{{1}, {1}}}, {{1}, {20}}, {View{.epoch_history = {epoch_opening}}}, {}),
+      {},
+      {}};
   MessageSender sender{network, {}};
   BatchCache cache{0};
   LagMeter lag_meter{{}, options.max_lag};
@@ -178,6 +183,39 @@ TEST_F(SnapshotTransferTest, TheLeaseOfAnAbsentJoinerExpires) {
   run_rounds(donor_node.options.lease_timeout / round_duration + 1);
   EXPECT_EQ(pinned_sequence_number, std::nullopt);
   EXPECT_TRUE(absl::IsUnavailable(get_error()));
+}
+
+TEST_F(SnapshotTransferTest, OnlyABaseInTheDonorsHistoryGivesAnIncrementalCheckpoint) {
+  const std::filesystem::path directory =
+      std::filesystem::path(testing::TempDir()) / fmt::format("donor-{}", getpid());
+  const absl::Cleanup remove_directory = [&] {
+    donor.reset();
+    leases.reset();
+    donor_node.storage.reset();
+    std::filesystem::remove_all(directory);
+  };
+  donor_node.storage =
+      open_disk_storage({.directory = directory, .memory_budget = 8 << 20U}).value();
+  std::string mutations;
+  append_mutation(mutations, {MutationKind::put, "key", "value"});
+  ASSERT_EQ(donor_node.storage->apply({{{{5}, mutations}}}, {.position = {{1}, {5}}}),
+            absl::OkStatus());
+  ASSERT_EQ(donor_node.storage->flush(), absl::OkStatus());
+  ASSERT_EQ(donor_node.storage->apply({}, {.position = checkpoint_position}), absl::OkStatus());
+  restart_donor();
+  const auto request_base = [&](const SnapshotBase& base) {
+    donor->handle_request(joiner_node.id, ManifestRequest{{9}, base},
+                          checkpoint_position.sequence_number);
+    donor_node.executor.run_tasks();
+    return std::get<ManifestReply>(donor_node.network.messages.back())
+        .manifest.value()
+        .get_base_sequence_number();
+  };
+
+  EXPECT_EQ(request_base({{6}, epoch_opening}), SequenceNumber{6});
+  EXPECT_EQ(request_base({{7}, epoch_opening}), SequenceNumber{6});
+  EXPECT_EQ(request_base({{5}, epoch_opening}), SequenceNumber{5});
+  EXPECT_EQ(request_base({{5}, {epoch_opening.position, BootId{8}}}), SequenceNumber{});
 }
 
 TEST(DonorTimeoutTest, EqualsTheTimeToReceiveTheStagedBytesAgain) {

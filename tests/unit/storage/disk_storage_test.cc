@@ -632,6 +632,16 @@ TEST_F(IncrementalCheckpointTest, OtherRowsAreDetectedAndTheCurrentDataStays) {
   EXPECT_EQ(compute_checksum(*joiner->get_snapshot()).value(), expected_checksum);
 }
 
+TEST_F(IncrementalCheckpointTest, DamageInAKeptFileIsDetected) {
+  create_checkpoint();
+  for (const fs::directory_entry& entry : fs::directory_iterator(root / "joiner/database-1")) {
+    if (entry.path().extension() == ".table") {
+      std::fstream(entry.path(), std::ios::in | std::ios::out | std::ios::binary) << "damage";
+    }
+  }
+  EXPECT_TRUE(absl::IsDataLoss(stage_and_combine()));
+}
+
 TEST_F(IncrementalCheckpointTest, AStorageBeforeTheBaseRefusesIt) {
   create_checkpoint();
   ASSERT_OK(joiner->discard_all());
