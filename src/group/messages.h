@@ -60,6 +60,8 @@ struct ServiceStatus {
   bool is_storage_damaged = false;
   // It awaits a checkpoint, or applies the entries that it has logged meanwhile.
   bool is_replacing_storage = false;
+  // It is slow, and sends its clients to other nodes.
+  bool is_degraded = false;
 
   void serialize(auto& archive) {
     archive(applied_sequence_number, is_synced, is_lagging, is_leaving);
@@ -168,7 +170,8 @@ struct Heartbeat {
       serialize_tagged_fields(
           archive, tag_field<1>(status.is_confirmed), tag_field<2>(status.file_nodes),
           tag_field<10>(delays), tag_field<11>(status.requests_election),
-          tag_field<50>(accepts_sparse_acknowledgements), tag_field<60>(expiry_limit));
+          tag_field<50>(accepts_sparse_acknowledgements), tag_field<60>(expiry_limit),
+          tag_field<70>(status.service.is_degraded));
     }
   }
 };

@@ -194,10 +194,11 @@ struct PositionReply {
   void serialize(auto& archive) { archive(request, incarnation, is_confirmed, last_position); }
 };
 
-using PeerMessage = std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest,
-                                 FetchReply, ManifestRequest, ManifestReply, ChunkRequest,
-                                 ChunkReply, FetchNotice, RelayedBatch, DirectMessage,
-                                 PositionRequest, PositionReply, BoundedFetchRequest, GrantNotice, CheckpointChecksumRequest, CheckpointChecksumReply>;
+using PeerMessage =
+    std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
+                 ManifestRequest, ManifestReply, ChunkRequest, ChunkReply, FetchNotice,
+                 RelayedBatch, DirectMessage, PositionRequest, PositionReply, BoundedFetchRequest,
+                 GrantNotice, CheckpointChecksumRequest, CheckpointChecksumReply>;
 
 // One network message.
 struct Envelope {

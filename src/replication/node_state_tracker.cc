@@ -101,7 +101,8 @@ void NodeStateTracker::update_state() {
        .is_leaving = is_leaving_,
        .load = parts_.load,
        .is_storage_damaged = parts_.applier.get_replacement().is_damaged(),
-       .is_replacing_storage = parts_.applier.get_replacement().is_in_progress()});
+       .is_replacing_storage = parts_.applier.get_replacement().is_in_progress(),
+       .is_degraded = is_degraded_});
   if (parts_.status_publisher.is_outdated()) {
     parts_.status_publisher.publish_status(state);
   }

@@ -38,6 +38,7 @@ class NodeStateTracker {
   // The node stops being synced, so it accepts no more submissions.
   void start_draining() { is_draining_ = true; }
   // Asks the group to end this node's membership, and its role if it is the sequencer.
+  void set_degraded(bool is_degraded) { is_degraded_ = is_degraded; }
   void start_leaving() { is_leaving_ = true; }
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }
   // A peer no longer has this node in its configuration. It repeats that for as long as it holds.
@@ -72,6 +73,7 @@ class NodeStateTracker {
   bool was_member_ = false;
   bool is_draining_ = false;
   bool is_leaving_ = false;
+  bool is_degraded_ = false;
 };
 
 }  // namespace quorate

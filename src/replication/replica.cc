@@ -578,6 +578,11 @@ void Replica::update_backup(std::uint64_t checkpoint_id, bool is_complete,
   });
 }
 
+void Replica::set_degraded(bool is_degraded) {
+  implementation_->thread_.post_event(
+      [=, this] { implementation_->node_state_.set_degraded(is_degraded); });
+}
+
 void Replica::pin_log(SequenceNumber first_sequence_number,
                       SequenceNumber yielding_sequence_number) {
   // Not an event: no step may precede start().

@@ -160,6 +160,8 @@ class Replica {
   // The second pin is for an archiver that may never start, and yields before any query suffers.
   // A call before start() precedes the first eviction.
   void pin_log(SequenceNumber first_sequence_number, SequenceNumber yielding_sequence_number);
+  // Joiners prefer other donors to a degraded node. Precondition: start() has been called.
+  void set_degraded(bool is_degraded);
 
  private:
   class Implementation;

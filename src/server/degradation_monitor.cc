@@ -107,6 +107,7 @@ void DegradationMonitor::update_phase(const ReplicaStatus& status, MonotonicTime
     return;
   }
   is_degraded_ = state_.phase != ServicePhase::serving;
+  node_.replica.set_degraded(is_degraded_);
   if (previous_phase == ServicePhase::serving) {
     shedding_start_time_ =
         current_time + std::max(node_.drain_controller.get_delay(), min_shedding_delay);

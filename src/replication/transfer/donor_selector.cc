@@ -15,10 +15,11 @@ constexpr unsigned max_timeout_count = 4;
 constexpr Duration round_trip_step = std::chrono::milliseconds(4);
 
 // All false for a healthy node. The worst condition is first.
-using HealthRank = std::tuple<bool, bool, bool>;
+using HealthRank = std::tuple<bool, bool, bool, bool>;
 
 HealthRank rank_health(const MemberStatus& status) {
-  return {status.service.is_storage_damaged, !status.service.is_synced, status.is_disk_stalled};
+  return {status.service.is_storage_damaged, !status.service.is_synced, status.is_disk_stalled,
+          status.service.is_degraded};
 }
 
 }  // namespace

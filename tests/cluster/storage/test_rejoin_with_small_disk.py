@@ -74,7 +74,9 @@ def test_discarded_storage_makes_room_for_snapshot(start_cluster):
     cluster.execute_setup()
     signal_until_exit(cluster, 2)
     last_sequence_number = cluster.get_status(0)["durable_sequence_number"]
-    overwrite_row(cluster, 130)
+    # No file of node 2 is of use to an incremental snapshot.
+    cluster.execute_setup("TRUNCATE bulk")
+    load_keyed_rows(cluster, 130)
     for node in (0, 1):
         # The stop flushes the storage, which lets the node evict what node 2 has missed.
         restart_node(cluster, node)

@@ -113,5 +113,20 @@ TEST_F(JoinerTest, AReplyThatOvertakesAnEarlierOneIsKept) {
   EXPECT_EQ(take_requests(), Offsets{20});
 }
 
+TEST_F(JoinerTest, ADegradedNeighborIsOnlyTheLastResort) {
+  DonorSelector donors(group);
+  const auto select_any = [](NodeId, const MemberStatus&) { return true; };
+  for (const bool is_degraded : {false, true}) {
+    for (const std::size_t index : {0, 2, 3, 4}) {
+      cluster.get_member(index).set_service_status(
+          {.is_synced = true, .is_degraded = is_degraded && index == 0});
+    }
+    cluster.advance_time(std::chrono::seconds(1));
+    EXPECT_EQ(donors.select_donor(select_any) == donor, !is_degraded);
+    EXPECT_EQ(donors.list_healthy_donors(select_any).size(), is_degraded ? 3U : 4U);
+    EXPECT_EQ(donors.select_log_donor(donor), donor);
+  }
+}
+
 }  // namespace
 }  // namespace quorate::simulation
