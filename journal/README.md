@@ -44,6 +44,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The transport's CPU cost](transport-cpu.md)
 - [Catch-up at the peak](catch-up-under-load.md)
 - [Changing donors](donor-changes.md)
+- [Incremental snapshots](incremental-snapshots.md)
 - [Snapshot transfer within the disk, and beside live traffic](snapshot-transfer.md)
 - [One transfer budget per donor](transfer-budget.md)
 - [Datagrams or TLS streams for transfers](transfer-transport.md)

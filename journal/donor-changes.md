@@ -35,3 +35,6 @@ three times the present rate, within the rate limit. Each change therefore leads
 
 A joiner tells the previous donor to release its checkpoint. That frees the donor's disk at once. Otherwise a return
 to that donor would also fail once, because it would offer a checkpoint whose start it has deleted.
+
+A node that [sends its clients away](slow-nodes.md) says so in its heartbeats. It then ranks after every healthy donor, and is no
+target of a change.

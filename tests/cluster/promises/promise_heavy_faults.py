@@ -141,18 +141,31 @@ class HeavyFaults(Faults):
         log_offset = len(joiner.read_log())
         self._start_nodes([joiner])
 
+        def is_in_second_half() -> bool:
+            transfer = joiner.get_status().get("last_transfer") or {}
+            return bool(transfer.get("completed_fraction", 0) > 0.5)
+
+        def has_logged(message: str) -> bool:
+            return message in joiner.read_log()[log_offset:]
+
         def shrink_disk() -> bool:
             """Keeps the free space below the reserve in the second half of the snapshot."""
-            status = joiner.get_status()
-            if (status.get("last_transfer") or {}).get("completed_fraction", 0) > 0.5:
+            if is_in_second_half():
                 size = shutil.disk_usage(joiner.data_directory).used + RESERVED_DISK_SIZE
                 mount_tmpfs(joiner.data_directory, f"remount,size={size - (1 << 20)}")
-            log_text = joiner.read_log()[log_offset:]
-            return "no disk space" in log_text or "snapshot installed" in log_text
+            return has_logged("no disk space") or has_logged("snapshot installed")
 
         wait_until(shrink_disk, f"{joiner.name} lacks disk space or installs the snapshot")
+        if has_logged("the snapshot is incremental") and not has_logged("snapshot installed"):
+            mount_tmpfs(joiner.data_directory, "remount,size=8G")
+            log_offset = len(joiner.read_log())
+            wait_until(
+                lambda: not is_in_second_half() or has_logged("snapshot installed"),
+                "a full snapshot begins",
+            )
+            wait_until(shrink_disk, f"{joiner.name} lacks disk space for the full snapshot")
         self._sleep_randomly(0.3)
-        if "discarding the outdated data" in joiner.read_log()[log_offset:]:
+        if has_logged("discarding the outdated data"):
             self._interrupt_node(joiner, "joiner that discards its data")
         mount_tmpfs(joiner.data_directory, "remount,size=8G")
         self._interrupt_transfer(joiner)
