@@ -35,6 +35,14 @@ def overwrite_row(cluster, mebibyte_count):
         connection.execute("UPDATE bulk SET body = %b WHERE id = 1", [os.urandom(1 << 18)])
 
 
+def replace_all_rows(cluster, mebibyte_count):
+    """Leaves no file that an incremental snapshot could omit."""
+    connection = cluster.open_connection()
+    connection.execute("TRUNCATE bulk")
+    for _ in range(mebibyte_count * 4):
+        connection.execute("INSERT INTO bulk (body) VALUES (%b)", [os.urandom(1 << 18)])
+
+
 def test_node_with_lost_storage_evicts_log_for_snapshot(start_cluster):
     """The disk has 400 MiB, and the data 130 MiB. The node misses 290 MiB of log."""
     cluster = start_cluster(memory_budget_mib=256)
@@ -74,9 +82,7 @@ def test_discarded_storage_makes_room_for_snapshot(start_cluster):
     cluster.execute_setup()
     signal_until_exit(cluster, 2)
     last_sequence_number = cluster.get_status(0)["durable_sequence_number"]
-    # No file of node 2 is of use to an incremental snapshot.
-    cluster.execute_setup("TRUNCATE bulk")
-    load_keyed_rows(cluster, 130)
+    replace_all_rows(cluster, 130)
     for node in (0, 1):
         # The stop flushes the storage, which lets the node evict what node 2 has missed.
         restart_node(cluster, node)
