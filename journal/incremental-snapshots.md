@@ -59,3 +59,17 @@ joiner after it. The scan also reads every block that the joiner keeps, so damag
 
 This is the part whose time grows with all the data, not with the change. Per-file digests would avoid it, but the nodes' files
 differ, and expiry changes a file's live rows without a write.
+
+## Result
+
+Three processes held 3 million parcels with 12 events each, or 42 million keys. One missed 514,000 `evening-sort` writes. These are
+single runs over loopback, without clients, with four background threads, and with a load of 100 on the machine's 32 cores.
+
+| Snapshot | MB | Seconds | Processor seconds: donor | Joiner |
+|---|---|---|---|---|
+| Full | 949 | 4.7, at the rate limit | 5.6 | 3.1 |
+| Incremental | 75 | 2.9 | 3.7 | 3.3 |
+
+The checksums take nearly all of that time, at about 13 million keys per processor second. By extrapolation, 400 GB need 10 processor
+minutes on each node. So the gain is greatest between sites, and in disk space. The joiner had no merge debt afterwards, and wrote
+4 MB in the next 20 s. The model test has passed 1,000 further seeds.
