@@ -78,6 +78,7 @@ class JoinerTest : public testing::Test {
   Applier applier{{options, thread, group, *log, *storage, executor, cache, lag_meter, counters},
                   origin,
                   tracer,
+                  nullptr,
                   nullptr};
   TransferProgress progress{{options, thread, group}};
   Joiner joiner{{options, thread, group, sender, *storage, executor}, applier, progress, nullptr};

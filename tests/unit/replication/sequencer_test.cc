@@ -21,9 +21,9 @@ class SequencerTest : public testing::Test {
     cluster.set_entry_interval(1h);
     cluster.initialize_cluster(2);
     applied_state.position = group.get_log().get_last_position();
-    sequencer.emplace(
-        Sequencer::Dependencies{options, thread, group, *storage, executor, lag_meter, absences},
-        handle_requests);
+    sequencer.emplace(Sequencer::Dependencies{options, thread, group, *storage, executor, lag_meter,
+                                              absences, hooks},
+                      handle_requests);
     advance_time(1ms);
     executor.run_tasks();
     advance_time(1ms);
@@ -91,6 +91,7 @@ class SequencerTest : public testing::Test {
     service = std::move(new_service);
     std::ranges::move(new_requests, std::back_inserter(requests));
   };
+  ReplicaHooks hooks;
   std::optional<Sequencer> sequencer;
 };
 

@@ -74,6 +74,7 @@ class SupersededLogTest : public testing::Test {
   Applier applier{{options, thread, group, *log, *storage, executor, cache, lag_meter, counters},
                   origin,
                   tracer,
+                  nullptr,
                   nullptr};
   TransferProgress progress{{options, thread, group}};
   DonorSelector donors{group};

@@ -130,6 +130,7 @@ class SnapshotTransferTest : public testing::Test {
                    joiner_node.lag_meter, joiner_node.counters},
                   origin,
                   tracer,
+                  nullptr,
                   nullptr};
   TransferProgress progress{{joiner_node.options, joiner_node.thread, joiner_node.group}};
   std::shared_ptr<SnapshotReceiver> receiver;
