@@ -77,7 +77,9 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Large transactions](large-transactions.md)
 - [Locks beside hot counters](local-replay.md)
 - [Replay](replay.md)
+- [Replay of rows](row-replay.md)
 - [Reports](reports.md)
+- [The locks of bulk statements](bulk-locks.md)
 - [Replay of routines and triggers](replay-of-routines.md)
 - [Locks](locks.md)
 - [Queues for keys and for ranges](lock-queues.md)

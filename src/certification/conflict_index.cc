@@ -251,6 +251,23 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
   return {};
 }
 
+std::optional<std::vector<std::uint32_t>> ConflictIndex::find_stale_reads(
+    std::string_view read_set) const {
+  Decoder reads(read_set);
+  const SequenceNumber snapshot = decode_read_set_header(reads).snapshot_sequence_number;
+  if (snapshot < state_->horizon) {
+    return std::nullopt;
+  }
+  IndexedHistory history(state_->generations, state_->span_commits, state_->filter, snapshot);
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; !reads.is_at_end(); ++index) {
+    if (history.find_conflict(decode_read(reads))) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_number) {
   const SequenceNumber last_sequence_number =
       std::max(state_->horizon, state_->generations.back().get_last_sequence_number());

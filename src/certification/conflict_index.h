@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,10 @@ class ConflictIndex {
   // storage accept `mutations`.
   [[nodiscard]] Verdict certify(std::string_view read_set, std::string_view mutations,
                                 WallTime expiry_clock) const;
+  // The ascending indexes of the reads for which certify() would refuse `read_set`. Nullopt if its
+  // snapshot precedes the horizon. Throws DecodeError.
+  [[nodiscard]] std::optional<std::vector<std::uint32_t>> find_stale_reads(
+      std::string_view read_set) const;
   // Copies the keys. Precondition: sequence_number exceeds every earlier one and the horizon.
   void record(std::string_view mutations, SequenceNumber sequence_number);
   // As record(), for a commit of which only spans that contain its keys are

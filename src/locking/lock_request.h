@@ -38,13 +38,16 @@ enum class LockKind : std::uint8_t {
 
 // Names a request, or an owner: the session whose requests do not conflict with each other.
 struct LockId {
-  // Random; changes with every process start. Zero for a turn of LockService::request_turn().
+  // Random; changes with every process start. Zero for a sequencer's turn without an owner.
   std::uint64_t client = 0;
   std::uint64_t number = 0;
 
   friend constexpr auto operator<=>(const LockId&, const LockId&) = default;
   void serialize(auto& archive) { archive(client, number); }
 };
+
+// Those of LockService::request_turn(). No client counts this far.
+inline constexpr std::uint64_t min_sequencer_turn_number = std::uint64_t{1} << 62U;
 
 // Its intervals are granted together.
 struct LockRequest {
@@ -63,6 +66,9 @@ struct LockRequest {
   // For the kinds of cluster version 4: one for each interval, of which `mode` is the strongest. If
   // it is empty, every interval has `mode`.
   std::vector<LockMode> interval_modes;
+  // For `shared_retry`, from cluster version 6. Unless it is zero, the request ends once others
+  // have waited this long in sum for it as a holder.
+  Duration wait_budget{0};
   // The epoch in which it entered the table, which the sequencer assigns from cluster version 6,
   // except to an advisory lock. An epoch grants a request at most once, so this and `id` name the
   // grant. Only a LockReport encodes it.
@@ -75,7 +81,7 @@ struct LockRequest {
   [[nodiscard]] bool is_explicit() const {
     return kind <= LockKind::advisory || kind == LockKind::modification;
   }
-  [[nodiscard]] bool is_sequencer_turn() const { return kind == LockKind::write && id.client == 0; }
+  [[nodiscard]] bool is_sequencer_turn() const { return id.number >= min_sequencer_turn_number; }
   [[nodiscard]] bool is_for_retry() const {
     return kind == LockKind::retry || kind == LockKind::shared_retry;
   }
@@ -87,7 +93,7 @@ struct LockRequest {
   void serialize(auto& archive) {
     archive(id, owner_number, kind, mode, intervals, lifetime, process_id, boot, node_name);
     if (kind > LockKind::probe) {
-      serialize_tagged_fields(archive, tag_field<20>(interval_modes));
+      serialize_tagged_fields(archive, tag_field<20>(interval_modes), tag_field<30>(wait_budget));
     }
   }
 };
@@ -105,6 +111,8 @@ enum class LockState : std::uint8_t {
   table_full,
   // It has expired or given way, has ended with its node's membership, or a new sequencer lacks it.
   lost,
+  // See LockRequest::wait_budget.
+  over_budget,
 };
 
 struct LockEvent {

@@ -72,6 +72,9 @@ void LockService::advance_clock(MonotonicTime current_time) {
   while (!deadlines_.empty() && deadlines_.begin()->first <= current_time) {
     table_.remove_lock(deadlines_.extract(deadlines_.begin()).value().second, LockState::lost);
   }
+  for (const LockId id : wait_budgets_.advance_clock(table_.get_queues(), current_time)) {
+    table_.remove_lock(id, LockState::over_budget);
+  }
   if (current_time >= next_membership_check_time_) {
     next_membership_check_time_ = current_time + membership_check_interval;
     remove_locks_of_unavailable_nodes();
@@ -149,6 +152,15 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
   if (request.intervals.empty()) {
     table_.refuse_lock(request.id, LockState::unavailable);
     return;
+  }
+  // A commit has counted as a waiter since its refusal.
+  for (std::size_t index = 0; request.is_explicit() && index < request.intervals.size() &&
+                              acquisition.policy == LockWaitPolicy::wait;
+       ++index) {
+    if (wait_budgets_.record_waiter(queues, request.intervals[index].get_range(),
+                                    request.get_mode(index), request.get_owner())) {
+      break;
+    }
   }
   const auto member = members_.find(boot);
   request.boot = boot;
@@ -263,6 +275,10 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
   if (verdict.kind == VerdictKind::commit) {
     verdict = check_commit(claim, read_set, mutations, spans);
   }
+  if (verdict.kind == VerdictKind::locked && !verdict.conflicting_key.empty()) {
+    wait_budgets_.record_waiter(table_.get_queues(), {verdict.conflicting_key, {}},
+                                LockMode::removal, claim.owner);
+  }
   if (verdict.kind == VerdictKind::commit) {
     early_grants_.record_commit(claim, read_set);
     release_locks(claim.owner.client, claim.released_numbers);
@@ -270,22 +286,23 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
   return verdict;
 }
 
-LockId LockService::request_turn(std::string_view key, LockMode mode, Task begin_turn) {
-  const LockId id{0, ++last_turn_number_};
+LockId LockService::request_turn(LockRequest request, Task begin_turn) {
+  const LockId id = request.id = {request.id.client, ++last_turn_number_};
+  if (request.intervals.size() > 1 &&
+      table_.get_queues().get_encoded_size() > max_lock_table_size / 2) {
+    begin_turn();
+    return id;
+  }
+  request.owner_number = id.client == 0 ? id.number : request.owner_number;
+  request.lifetime = turn_lifetime;
   turn_callbacks_.emplace(id, std::move(begin_turn));
-  table_.acquire_lock({.id = id,
-                       .owner_number = id.number,
-                       .kind = LockKind::write,
-                       .mode = mode,
-                       .intervals = {KeyInterval::from_keys(key, key)},
-                       .lifetime = turn_lifetime},
-                      /*may_wait=*/true);
+  table_.acquire_lock(std::move(request), /*may_wait=*/true);
   return id;
 }
 
 void LockService::handle_turn_events(std::vector<LockEvent>& events) {
   std::erase_if(events, [this](const LockEvent& event) {
-    if (event.id.client != 0) {
+    if (event.id.number < min_sequencer_turn_number) {
       return false;
     }
     if (event.state >= LockState::granted) {
@@ -305,6 +322,7 @@ LockEffects LockService::take_effects() {
     const QueuedLock* lock = queues.find_lock(event.id);
     if (event.state == LockState::granted && lock != nullptr && lock->request.has_lifetime()) {
       deadlines_.emplace(current_time_ + lock->request.lifetime, event.id);
+      wait_budgets_.record_grant(lock->request);
     }
   }
   handle_turn_events(report.events);

@@ -14,6 +14,7 @@
 #include "locking/early_grants.h"
 #include "locking/lock_messages.h"
 #include "locking/lock_table.h"
+#include "locking/wait_budgets.h"
 
 namespace quorate {
 
@@ -80,10 +81,12 @@ class LockService {
                                       std::string_view read_set, std::string_view mutations,
                                       const KeyIntervalSet& spans, WallTime expiry_clock);
 
-  // A turn for commits that the sequencer itself runs. It follows the current holders of `key`,
-  // precedes every waiting request, and is in no report. take_effects() invokes `begin_turn` after
-  // the grant. The turn expires unless end_turn() follows soon.
-  [[nodiscard]] LockId request_turn(std::string_view key, LockMode mode, Task begin_turn);
+  // A turn for commits that the sequencer itself runs, which is in no report. `request` has a kind
+  // that expires, modes, intervals and, optionally, an owner. With LockKind::write, it precedes
+  // every waiting request. take_effects() invokes `begin_turn` after the grant. The turn expires
+  // unless end_turn() follows soon. One with several keys begins without a lock if the table is
+  // half full.
+  [[nodiscard]] LockId request_turn(LockRequest request, Task begin_turn);
   void end_turn(LockId id) { table_.remove_lock(id, LockState::released); }
 
   [[nodiscard]] bool has_effects() const { return is_listing_due_ || table_.has_events(); }
@@ -118,10 +121,11 @@ class LockService {
   MonotonicTime current_time_;
   // May name requests that have ended.
   std::set<std::pair<MonotonicTime, LockId>> deadlines_;
+  WaitBudgets wait_budgets_;
 
   // The callbacks of the turns that wait.
   std::map<LockId, Task> turn_callbacks_;
-  std::uint64_t last_turn_number_ = 0;
+  std::uint64_t last_turn_number_ = min_sequencer_turn_number;
 
   MemberNames members_;
   MonotonicTime next_membership_check_time_;

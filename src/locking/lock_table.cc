@@ -25,7 +25,8 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
   const auto is_held = [&](const KeyInterval& interval) {
     return queues_.is_held_by(interval.begin, owner);
   };
-  const LockRank rank = request.kind == LockKind::probe || request.is_sequencer_turn() ||
+  const LockRank rank = request.kind == LockKind::probe ||
+                                (request.is_sequencer_turn() && request.kind == LockKind::write) ||
                                 std::ranges::all_of(request.intervals, is_held)
                             ? front_rank
                             : back_rank;

@@ -124,13 +124,15 @@ class OrderingService {
   virtual std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
                                            std::string_view result,
                                            std::string_view retained_read_set) = 0;
+  // See ConflictIndex.
+  [[nodiscard]] virtual std::optional<std::vector<std::uint32_t>> find_stale_reads(
+      std::string_view read_set) const = 0;
   // Ends the request with the outcome of `verdict`, which is not `commit`.
   virtual void reject_request(SubmissionId id, const Verdict& verdict) = 0;
   // Ends the request with OutcomeKind::declined.
   virtual void decline(SubmissionId id) = 0;
   // See LockService. `begin_turn` may run on any thread or never, and must not call the service.
-  [[nodiscard]] virtual LockId request_turn(std::string_view key, LockMode mode,
-                                            Task begin_turn) = 0;
+  [[nodiscard]] virtual LockId request_turn(LockRequest request, Task begin_turn) = 0;
   virtual void end_turn(LockId id) = 0;
 };
 

@@ -206,6 +206,8 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.declined_replay_count);
   metrics.add_value("quorate_parked_replays_total", "Replays that waited on it for a lock",
                     report.transactions.parked_replay_count);
+  metrics.add_value("quorate_replayed_rows_total", "Rows of batches that it ran again",
+                    report.transactions.replayed_row_count);
   metrics.add_value("quorate_statements_total", "Statements executed",
                     report.engine.statement_count);
   metrics.add_value("quorate_statement_errors_total", "Statements that failed",

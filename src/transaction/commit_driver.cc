@@ -54,6 +54,10 @@ class CommitDriver {
   }
 
   CommitResult run_protocol() {
+    // Those who have waited have changed its rows since.
+    if (locks_.get_implicit_locks().has_exceeded_wait_budget()) [[unlikely]] {
+      throw_conflict({});
+    }
     if (!staging_) {
       const std::size_t size = workspace_.writes.get_encoded_size();
       permit_ = size >= min_bulk_key_count &&
@@ -196,6 +200,7 @@ class CommitDriver {
     conflict.barrier_sequence_number = outcome.sequence_number;
     conflict.is_key_hot = protocol_.was_conflicting_key_hot();
     conflict.was_staged = staging_.has_value();
+    conflict.has_exceeded_wait_budget = locks_.get_implicit_locks().has_exceeded_wait_budget();
     ++services_.counters.conflict_count;
     locks_.get_implicit_locks().record_conflict(conflict, /*is_at_commit=*/true);
     throw ConflictError(std::move(conflict));

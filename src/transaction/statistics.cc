@@ -21,6 +21,7 @@ TransactionStatistics TransactionCounters::get_statistics() const {
                                    .replay_count = replay_count,
                                    .declined_replay_count = declined_replay_count,
                                    .parked_replay_count = parked_replay_count,
+                                   .replayed_row_count = replayed_row_count,
                                    .implicit_lock_count = implicit_lock_count,
                                    .deadlock_count = deadlock_count,
                                    .commit_wait_sum = Duration(commit_wait_microseconds)};

@@ -28,6 +28,7 @@ struct TransactionStatistics {
   std::uint64_t replay_count = 0;
   std::uint64_t declined_replay_count = 0;
   std::uint64_t parked_replay_count = 0;
+  std::uint64_t replayed_row_count = 0;
   std::uint64_t implicit_lock_count = 0;
   std::uint64_t deadlock_count = 0;
   // From submission to outcome, for committed transactions. Not cumulative.
@@ -56,6 +57,7 @@ struct alignas(64) TransactionCounters {
   std::atomic<std::uint64_t> replay_count = 0;
   std::atomic<std::uint64_t> declined_replay_count = 0;
   std::atomic<std::uint64_t> parked_replay_count = 0;
+  std::atomic<std::uint64_t> replayed_row_count = 0;
   std::atomic<std::uint64_t> implicit_lock_count = 0;
   std::atomic<std::uint64_t> deadlock_count = 0;
 };

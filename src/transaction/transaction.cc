@@ -27,7 +27,7 @@ constexpr std::size_t max_empty_range_count = 8;
 
 // A reference to a row that the snapshot has too does not depend on the command that updated it.
 void trace_own_write(Transaction::State& state, const BufferedWrite& write, ReadIntent intent) {
-  if (!state.trace.is_enabled()) {
+  if (!state.trace.is_recording()) {
     return;
   }
   const Mutation& mutation = write.mutation;
@@ -298,7 +298,8 @@ void Transaction::discard_range(KeyRange range) {
 }
 
 void Transaction::append_log_record(LogRecordKind kind, std::string_view payload) {
-  const CommandTrace& trace = state_->trace;
+  CommandTrace& trace = state_->trace;
+  trace.record_log_record(get_write_position());
   const LogRecordKey key{
       kind, state_->is_replay ? 2 * state_->replayed_command_count
                               : 2 * trace.get_last_command() + (trace.is_in_command() ? 0 : 1)};
@@ -357,7 +358,7 @@ TransactionClient* Transaction::get_client() const {
 }
 
 CommandId Transaction::begin_traced_command() {
-  return state_->trace.is_enabled() ? state_->trace.begin_command() : no_command;
+  return state_->trace.is_recording() ? state_->trace.begin_command() : no_command;
 }
 
 CommandTrace& Transaction::get_trace() {

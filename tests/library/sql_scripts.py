@@ -12,6 +12,7 @@ RETRY_SETTINGS = [
     "SET quorate.force_retry = statement; SET default_transaction_isolation = 'read committed'",
     "SET quorate.force_retry = transaction",
     "SET quorate.force_retry = replay; SET quorate.replay_transactions = on",
+    "SET quorate.force_retry = rows",
 ]
 
 

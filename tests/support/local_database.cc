@@ -49,6 +49,11 @@ class LocalSequencer final : public OrderingService {
     }
     return verdict;
   }
+  [[nodiscard]] std::optional<std::vector<std::uint32_t>> find_stale_reads(
+      std::string_view read_set) const override {
+    const std::scoped_lock lock(mutex_);
+    return index_.find_stale_reads(read_set);
+  }
   void reject_request(SubmissionId id, const Verdict& verdict) override {
     take_callback(id)({to_outcome_kind(verdict.kind), advance_clock({}), verdict});
   }
@@ -56,9 +61,9 @@ class LocalSequencer final : public OrderingService {
     take_callback(id)({OutcomeKind::declined, advance_clock({})});
   }
 
-  [[nodiscard]] LockId request_turn(std::string_view key, LockMode mode, Task begin_turn) override {
+  [[nodiscard]] LockId request_turn(LockRequest request, Task begin_turn) override {
     const std::scoped_lock lock(mutex_);
-    const LockId id = locks_.request_turn(key, mode, std::move(begin_turn));
+    const LockId id = locks_.request_turn(std::move(request), std::move(begin_turn));
     apply_lock_effects();
     return id;
   }

@@ -384,6 +384,12 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   return verdict;
 }
 
+std::optional<std::vector<std::uint32_t>> EntryOrderer::find_stale_reads(
+    std::string_view read_set) const {
+  const std::scoped_lock lock(mutex_);
+  return conflict_index_.find_stale_reads(read_set);
+}
+
 void EntryOrderer::reject_request(SubmissionId id, const Verdict& verdict) {
   append_refusal({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
 }
@@ -392,12 +398,12 @@ void EntryOrderer::decline(SubmissionId id) {
   append_refusal({.kind = EntryKind::declined, .id = id});
 }
 
-LockId EntryOrderer::request_turn(std::string_view key, LockMode mode, Task begin_turn) {
+LockId EntryOrderer::request_turn(LockRequest request, Task begin_turn) {
   const std::scoped_lock lock(mutex_);
   if (!is_active_) {
     return {};
   }
-  const LockId id = locks_.request_turn(key, mode, std::move(begin_turn));
+  const LockId id = locks_.request_turn(std::move(request), std::move(begin_turn));
   publish_lock_effects();
   return id;
 }

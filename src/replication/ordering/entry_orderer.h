@@ -68,9 +68,11 @@ class EntryOrderer final : public OrderingService {
   std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
                                    std::string_view result,
                                    std::string_view retained_read_set) override;
+  [[nodiscard]] std::optional<std::vector<std::uint32_t>> find_stale_reads(
+      std::string_view read_set) const override;
   void reject_request(SubmissionId id, const Verdict& verdict) override;
   void decline(SubmissionId id) override;
-  [[nodiscard]] LockId request_turn(std::string_view key, LockMode mode, Task begin_turn) override;
+  [[nodiscard]] LockId request_turn(LockRequest request, Task begin_turn) override;
   void end_turn(LockId id) override;
 
  private:

@@ -72,6 +72,16 @@ void Execution::set_max_row_count(std::uint64_t row_count) {
   instance_->set_max_row_count(row_count);
 }
 
+bool Execution::is_batch() const {
+  return instance_->batch_plan.has_value();
+}
+
+void Execution::set_batch_handler(BatchHandler& handler) {
+  if (handler.begin_batch(instance_->batch_plan ? &*instance_->batch_plan : nullptr)) {
+    instance_->batch_handler = &handler;
+  }
+}
+
 bool Execution::next() {
   const EvaluationScope scope(*instance_->frame.evaluation);
   const bool has_row = instance_->next();

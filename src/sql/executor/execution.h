@@ -11,6 +11,7 @@
 
 namespace quorate::sql {
 
+class BatchHandler;
 class PlanInstance;
 
 // One run of a plan, as a stream of rows. Not thread-safe.
@@ -35,6 +36,10 @@ class Execution {
   void expect_full_read();
   // The caller reads at most `row_count` rows, so a SELECT locks no more. Call it before next().
   void set_max_row_count(std::uint64_t row_count);
+  // Whether the plan has a BatchPlan.
+  [[nodiscard]] bool is_batch() const;
+  // Call it before next(). `handler` must outlive the first call of that.
+  void set_batch_handler(BatchHandler& handler);
   // Moves to the first row, then to each following one. Returns false at the end, and from then on.
   [[nodiscard]] bool next();
   // One value per plan column. Valid until the next call of next().

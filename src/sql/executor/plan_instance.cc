@@ -86,6 +86,7 @@ PlanInstance::PlanInstance(const Plan& plan)
       output_values_(body_.outputs.size()) {
   if (is_writing_) {
     write_targets = find_write_targets(body_);
+    batch_plan = find_batch_plan(body_);
   }
   create_subqueries();
   root_ = &create_operator(*body_.root);
@@ -130,6 +131,9 @@ Operator& PlanInstance::create_operator(const PlanNode& node) {
   }
   OperatorPtr created = make_operator(node, *this);
   Operator& result = *operators_.emplace_back(std::move(created));
+  if (batch_plan && batch_plan->input == &node && !batch_plan->is_key_set) {
+    return *operators_.emplace_back(make_batch_input_operator(result, *this));
+  }
   if (!body_.explain || !body_.explain->is_analyzing) {
     return result;
   }
@@ -166,6 +170,7 @@ void PlanInstance::start(std::span<const Value> parameters, StatementContext& co
   memory.open(context);
   std::ranges::copy(parameters, parameters_.begin());
   state_ = State::not_started;
+  batch_handler = nullptr;
   modified_row_count = returned_row_count_ = 0;
   max_row_count_ = UINT64_MAX;
 }
@@ -256,6 +261,9 @@ void PlanInstance::run_to_completion() {
       !body_.explain && (body_.command == CommandKind::select || !output_values_.empty());
   for (root_->open(); root_->next();) {
     evaluate_expressions(body_.outputs, frame, output_values_.data());
+    if (batch_handler != nullptr) {
+      batch_handler->record_result(output_values_);
+    }
     if (keeps_rows) {
       buffered_rows_.append_row(output_values_);
     }
@@ -265,7 +273,7 @@ void PlanInstance::run_to_completion() {
   }
   // PostgreSQL finishes data-modifying WITH queries last to first.
   for (const auto& table : std::views::reverse(body_.common_tables)) {
-    if (table->is_writing) {
+    if (table->is_writing && (batch_handler == nullptr || !batch_handler->is_replay())) {
       get_common_table_store(*table).finish_writes();
     }
   }

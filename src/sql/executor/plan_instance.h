@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include "sql/executor/batch_plan.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/plan_authorization.h"
 #include "sql/executor/row_store.h"
@@ -116,6 +117,9 @@ class PlanInstance final : public ExecutionState {
   bool has_source_scope = false;
   WriteTargets write_targets;
   std::vector<const ScanNode*> table_scans;
+  std::optional<BatchPlan> batch_plan;
+  // Of this execution, or null.
+  BatchHandler* batch_handler = nullptr;
   // Rows that the top-level statement has changed.
   std::uint64_t modified_row_count = 0;
   // By SetOperationNode::work_table_index.

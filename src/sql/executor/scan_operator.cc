@@ -144,6 +144,8 @@ class IndexScanOperator final : public Operator {
       : Operator(plan_instance),
         scan_(scan),
         control_(plan_instance.get_scan_control(node)),
+        is_batch_input_(plan_instance.batch_plan && plan_instance.batch_plan->is_key_set &&
+                        plan_instance.batch_plan->input == &node),
         row_(frame.slots + scan.table->first_slot, scan.table->relation->columns.size()),
         cursor_(*scan.layout),
         key_values_(scan.key_prefix.size()),
@@ -183,6 +185,9 @@ class IndexScanOperator final : public Operator {
       return;
     }
     has_more_keys_ = false;
+    if (const BatchHandler* batch = find_batch_handler(); batch != nullptr && batch->is_replay()) {
+      return;
+    }
     if (!evaluate_range()) {
       return;
     }
@@ -408,12 +413,27 @@ class IndexScanOperator final : public Operator {
     encoded_key_.clear();
   }
 
+  // Null unless the keys of this scan are the input of a batch.
+  [[nodiscard]] BatchHandler* find_batch_handler() const {
+    return is_batch_input_ ? instance.batch_handler : nullptr;
+  }
+
   bool seek_next_key() {
+    BatchHandler* batch = find_batch_handler();
+    const bool has_key = batch != nullptr
+                             ? batch->read_input(key_values_, [this] { return read_next_key(); })
+                             : read_next_key();
+    if (has_key) {
+      seek();
+    }
+    return has_key;
+  }
+
+  bool read_next_key() {
     while (has_more_keys_ && key_sorter_.next()) {
       if (key_sorter_.get_key() != encoded_key_) {
         encoded_key_ = key_sorter_.get_key();
         key_sorter_.read_row(key_values_);
-        seek();
         return true;
       }
     }
@@ -487,6 +507,7 @@ class IndexScanOperator final : public Operator {
 
   const ScanNode& scan_;
   const ScanControl& control_;
+  const bool is_batch_input_;
   const bool is_sequential_ = scan_.index->index == &scan_.table->relation->get_clustered_index() &&
                               scan_.key_prefix.empty() && scan_.lower_bound.expression == nullptr &&
                               scan_.upper_bound.expression == nullptr;

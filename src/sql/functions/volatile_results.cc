@@ -18,8 +18,12 @@ std::string encode_call_digest(const FunctionCall& call, Oid role_oid) {
 Value VolatileCallRecorder::call_function(const FunctionCall& call) {
   Value result = call.function.definition->scalar_function(call);
   if (calls_.size() <= max_size_) {
+    const std::size_t offset = calls_.size();
     calls_.append(encode_call_digest(call, get_role_()));
     append_stored_value(calls_, result);
+    if (observe_call) {
+      observe_call(std::string_view(calls_).substr(offset));
+    }
   }
   return result;
 }

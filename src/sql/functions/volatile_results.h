@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,9 @@ class VolatileCallRecorder final : public VolatileCallHandler {
       : calls_(calls), max_size_(max_size), get_role_(get_role) {}
 
   Value call_function(const FunctionCall& call) override;
+
+  // Optional. Receives what is appended for each call.
+  std::function<void(std::string_view)> observe_call;
 
  private:
   std::string& calls_;

@@ -35,7 +35,14 @@ SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catal
         "A lock of the transaction ended when this node or the sequencer failed to respond.";
   }
   error.hint = "Nothing was written. Retry the transaction.";
-  if (conflict.is_key_hot && !error.table_name.empty()) {
+  if (conflict.has_exceeded_wait_budget) {
+    error.detail =
+        "The statement lost to concurrent writers, and they waited too long for the lock of its "
+        "next attempt.";
+    error.hint =
+        "Nothing was written. Change the rows in smaller batches by key, run a report at READ "
+        "COMMITTED, or stop the other writers with LOCK TABLE in a transaction block.";
+  } else if (conflict.is_key_hot && !error.table_name.empty()) {
     error.hint +=
         " The row is contended: with quorate.replay_transactions = on, a block that updates it "
         "commits unless a result that it returned has changed.";

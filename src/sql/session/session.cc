@@ -184,7 +184,7 @@ bool Session::try_restart_transaction() {
     state_->restart_point.restart_transaction(nullptr);
     return true;
   } catch (const ConflictError& conflict) {
-    if (!can_restart()) {
+    if (!can_restart() || conflict.has_exceeded_wait_budget) {
       return false;
     }
     state_->transaction.mark_searches_lost();

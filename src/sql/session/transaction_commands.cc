@@ -85,8 +85,10 @@ ReplayPolicy prepare_commit(const SessionState& session) {
     throw RetryRequest(reason, Recovery::retry_transaction);
   }
   const ReplayPolicy policy = choose_replay_policy(state);
-  return forced == ForcedRetry::replay && policy != ReplayPolicy::never ? ReplayPolicy::always
-                                                                        : policy;
+  if (policy == ReplayPolicy::never || forced < ForcedRetry::replay) [[likely]] {
+    return policy;
+  }
+  return forced == ForcedRetry::rows ? ReplayPolicy::always_with_rows : ReplayPolicy::always;
 }
 
 std::string run_begin_command(SessionState& session, const PgQuery__TransactionStmt& command) {

@@ -7,6 +7,7 @@
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
 #include "transaction/transaction.h"
+#include "transaction/workspace/command_trace.h"
 #include "transaction/workspace/log_record.h"
 
 namespace quorate::sql {
@@ -230,6 +231,8 @@ void ChangeCapture::record_description(StatementContext& context) const {
                     "cannot change table \"{}\" while a subscription copies it", table_name_);
   }
   if (change_kinds_ != 0) {
+    // Later rows of a batch need it too, whichever are replayed.
+    const BatchRowScope all_rows(context.transaction->get_trace(), no_batch_row);
     context.transaction->append_log_record(LogRecordKind::change, description_record_);
   }
   if (next_ != nullptr) {

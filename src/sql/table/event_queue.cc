@@ -4,6 +4,8 @@
 
 #include "common/codec.h"
 #include "sql/types/storage_encoding.h"
+#include "transaction/transaction.h"
+#include "transaction/workspace/command_trace.h"
 
 namespace quorate::sql {
 namespace {
@@ -18,7 +20,8 @@ void EventQueue::push_event(const ForeignKeyEvent& event, const StatementContext
   if (foreign_key_index == foreign_keys_.size()) {
     foreign_keys_.push_back(event.foreign_key);
   }
-  Encoder{last_chunk_}(event.kind, foreign_key_index, event.child_row_key, event.key.size(),
+  Encoder{last_chunk_}(event.kind, context.transaction->get_trace().get_batch_row(),
+                       foreign_key_index, event.child_row_key, event.key.size(),
                        event.new_key.size());
   for (const Row* key : {&event.key, &event.new_key}) {
     for (const Value& value : *key) {
@@ -60,7 +63,7 @@ std::optional<ForeignKeyEvent> EventQueue::pop_event() {
   }
   ForeignKeyEvent event{};
   Decoder decoder(std::string_view(first_chunk_).substr(read_offset_));
-  decoder(event.kind);
+  decoder(event.kind, event.batch_row);
   event.foreign_key = foreign_keys_.at(decoder.read_varint());
   decoder(event.child_row_key);
   event.key.resize(decoder.read_varint());

@@ -9,6 +9,7 @@
 
 #include "sql/context/spill_file.h"
 #include "sql/table/row_codec.h"
+#include "transaction/options.h"
 
 namespace quorate::sql {
 
@@ -31,6 +32,8 @@ struct ForeignKeyEvent {
   Row key;
   Row new_key;                // parent_updated only
   std::string child_row_key;  // missing_parent only
+  // The row that was selected when the event was pushed. See CommandTrace.
+  BatchRowId batch_row = no_batch_row;
 };
 
 // One statement's events, first in, first out. All but the first and the last chunk are in a

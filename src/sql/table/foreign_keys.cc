@@ -335,6 +335,7 @@ EventQueue defer_events(EventQueue events, StatementModifications& statement,
   EventQueue due_events;
   while (std::optional<ForeignKeyEvent> event = events.pop_event()) {
     context.check_interrupts();
+    const BatchRowScope batch_row(context.transaction->get_trace(), event->batch_row);
     if (event->kind == EventKind::trigger &&
         statement.get_triggers(context).try_defer_queued_trigger()) {
       event->kind = EventKind::deferred_trigger;
@@ -639,6 +640,8 @@ void process_foreign_key_events(EventQueue& events, StatementModifications& stat
     EventQueue round = defer_events(std::exchange(events, {}), statement, context);
     while (std::optional<ForeignKeyEvent> event = round.pop_event()) {
       context.check_interrupts();
+      CommandTrace& trace = context.transaction->get_trace();
+      const BatchRowScope batch_row(trace, event->batch_row);
       if (event->kind == EventKind::trigger || event->kind == EventKind::deferred_trigger) {
         statement.get_triggers(context).fire_queued_trigger(event->kind ==
                                                             EventKind::deferred_trigger);
@@ -648,6 +651,10 @@ void process_foreign_key_events(EventQueue& events, StatementModifications& stat
       if (action == ReferentialAction::no_action || action == ReferentialAction::restrict) {
         check_event(*event, context);
         continue;
+      }
+      // The actions of all rows share their statement triggers and transition tables.
+      if (context.routine_depth == 0) {
+        trace.cancel_batch();
       }
       const ForeignKey& foreign_key = *event->foreign_key;
       runners

@@ -32,7 +32,9 @@ CommitProtocol::CommitProtocol(const Workspace& workspace, HotKeyTable& hot_keys
       options_(options),
       valid_sequence_number_(workspace.snapshot->get_sequence_number()),
       retained_sequence_number_(valid_sequence_number_),
-      staged_(staging ? std::make_unique<StagedCommit>(workspace, *staging) : nullptr) {
+      staged_(staging ? std::make_unique<StagedCommit>(workspace, *staging) : nullptr),
+      batch_policy_(staging || workspace.trace.find_batch() == no_command ? ReplayPolicy::never
+                                                                          : options.replay_policy) {
   if (staging || !workspace.trace.is_enabled() ||
       workspace.writes.get_encoded_size() > max_replay_size) {
     options_.replay_policy = ReplayPolicy::never;
@@ -65,6 +67,11 @@ CommitProtocol::Action CommitProtocol::take_action() {
       return LockKeys{staged_->get_certified_keys()};
     case Phase::replaying:
       return SubmitReplay{encode_replay_request()};
+    case Phase::replaying_rows:
+      return SubmitReplay{batch_.value().encode_request(
+          {.timeout = std::min(options_.replay_timeout, max_replay_delay),
+           .has_been_read_committed = workspace_.has_been_read_committed},
+          batch_policy_ == ReplayPolicy::always_with_rows)};
     case Phase::revalidating_retained:
       return Revalidate{workspace_.encode_dependencies([this](CommandId command) {
         return !std::ranges::binary_search(replayed_commands_, command);
@@ -78,11 +85,19 @@ void CommitProtocol::handle_outcome(Outcome outcome) {
   if (std::exchange(awaited_lock_, std::nullopt)) {
     return;
   }
+  // Some of its many rows may always be locked, so a batch queues on the sequencer.
+  if (outcome.kind == OutcomeKind::locked && phase_ == Phase::submitting &&
+      select_batch_for(outcome.verdict.conflicting_key)) {
+    may_have_committed_ = false;
+    phase_ = Phase::replaying_rows;
+    return;
+  }
   if (outcome.kind == OutcomeKind::locked) {
     awaited_lock_ = {std::move(outcome.verdict.conflicting_key)};
     outcome.kind = OutcomeKind::snapshot_too_old;
   }
-  if (phase_ == Phase::staging || phase_ == Phase::submitting || phase_ == Phase::replaying) {
+  if (phase_ == Phase::staging || phase_ == Phase::submitting || phase_ == Phase::replaying ||
+      phase_ == Phase::replaying_rows) {
     last_entry_ = std::max(last_entry_, outcome.sequence_number);
   }
   switch (phase_) {
@@ -107,6 +122,7 @@ void CommitProtocol::handle_outcome(Outcome outcome) {
       phase_ = Phase::revalidating;
       break;
     case Phase::replaying:
+    case Phase::replaying_rows:
       handle_replay_outcome(std::move(outcome));
       break;
     case Phase::revalidating_retained:
@@ -129,10 +145,19 @@ CommitProtocol::Phase CommitProtocol::choose_first_phase() {
   if (!workspace_.own_entries.empty()) {
     return Phase::revalidating;
   }
+  // Without a replay of commands, a hot key outside the rows still need not have changed.
+  const auto is_batch_contended = [this](const Access& access) {
+    return access.kind != AccessKind::uncertified_read &&
+           (options_.replay_policy != ReplayPolicy::never || access.row != no_batch_row) &&
+           is_contended(access);
+  };
+  if (select_batch(is_batch_contended, /*is_forced=*/batch_policy_ >= ReplayPolicy::always)) {
+    return Phase::replaying_rows;
+  }
   if (options_.replay_policy == ReplayPolicy::never) {
     return Phase::submitting;
   }
-  if (options_.replay_policy == ReplayPolicy::always) {
+  if (options_.replay_policy >= ReplayPolicy::always) {
     return select_commands(false) || select_commands(true) ? Phase::replaying : Phase::submitting;
   }
   const bool is_likely_to_lose = workspace_.trace.find_access([this](const Access& access) {
@@ -181,6 +206,32 @@ bool CommitProtocol::select_commands(bool includes_uncontended) {
   replayed_commands_ = std::move(commands);
   encoded_commands_ = *std::move(encoded);
   return true;
+}
+
+bool CommitProtocol::select_batch(CommandTrace::AccessPredicate is_contended, bool is_forced) {
+  const CommandTrace& trace = workspace_.trace;
+  if (batch_policy_ == ReplayPolicy::never || batch_ || !replayed_commands_.empty() ||
+      (!is_forced && !trace.find_access(is_contended))) {
+    return false;
+  }
+  std::optional<EncodedBatch> encoded = options_.command_encoder->encode_batch(trace.find_batch());
+  if (!encoded) {
+    return false;
+  }
+  const OriginBatch& batch = batch_.emplace(workspace_, *std::move(encoded));
+  if (!trace.find_access([&](const Access& access) { return batch.is_replayable(access); }) ||
+      trace.find_access([&](const Access& access) {
+        return !batch.is_replayable(access) && is_contended(access);
+      })) {
+    batch_.reset();
+  }
+  return batch_.has_value();
+}
+
+bool CommitProtocol::select_batch_for(std::string_view key) {
+  return select_batch(
+      [key](const Access& access) { return access.keys.conflicts_with({.key = key}); },
+      /*is_forced=*/false);
 }
 
 std::string CommitProtocol::encode_replay_request() const {
@@ -278,9 +329,11 @@ void CommitProtocol::handle_replay_outcome(Outcome outcome) {
   if (outcome.kind == OutcomeKind::conflict) {
     handle_retained_conflict(std::move(outcome.verdict));
   } else if (outcome.kind == OutcomeKind::snapshot_too_old) {
-    phase_ = ++replay_resubmission_count_ <= max_replay_resubmission_count
-                 ? Phase::revalidating_retained
-                 : Phase::revalidating;
+    if (++replay_resubmission_count_ > max_replay_resubmission_count) {
+      phase_ = Phase::revalidating;
+    } else if (phase_ == Phase::replaying) {
+      phase_ = Phase::revalidating_retained;
+    }
   } else if (outcome.kind == OutcomeKind::declined) {
     phase_ = Phase::revalidating;
   } else {
@@ -291,8 +344,10 @@ void CommitProtocol::handle_replay_outcome(Outcome outcome) {
 
 void CommitProtocol::handle_conflict(Verdict verdict) {
   record_conflict(std::move(verdict));
-  if (options_.replay_policy == ReplayPolicy::if_hot_or_conflicting && replayed_commands_.empty() &&
-      select_commands(false)) {
+  if (select_batch_for(last_conflict_.conflicting_key)) {
+    phase_ = Phase::replaying_rows;
+  } else if (options_.replay_policy == ReplayPolicy::if_hot_or_conflicting &&
+             replayed_commands_.empty() && select_commands(false)) {
     phase_ = Phase::replaying;
   } else {
     finish_commit({OutcomeKind::conflict, last_entry_, last_conflict_});
@@ -301,7 +356,8 @@ void CommitProtocol::handle_conflict(Verdict verdict) {
 
 void CommitProtocol::handle_retained_conflict(Verdict verdict) {
   record_conflict(std::move(verdict));
-  phase_ = is_row_key(last_conflict_.conflicting_key) && select_commands(true)
+  phase_ = options_.replay_policy != ReplayPolicy::never &&
+                   is_row_key(last_conflict_.conflicting_key) && select_commands(true)
                ? Phase::replaying
                : Phase::revalidating;
 }

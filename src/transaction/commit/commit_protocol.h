@@ -9,6 +9,7 @@
 
 #include "certification/key_interval_set.h"
 #include "replication/submission.h"
+#include "transaction/commit/batch_replay.h"
 #include "transaction/commit/staged_commit.h"
 #include "transaction/hot_key_table.h"
 #include "transaction/options.h"
@@ -26,7 +27,9 @@ namespace quorate {
 //                   ^
 //                   +--> revalidating_retained
 //
-// A submission or replay that meets a lock is followed by an AwaitLock action.
+// A transaction with a batch can also go from `submitting` to `replaying_rows`, or start there, and
+// continues with `revalidating` if that is declined. Any other submission or replay that meets a
+// lock is followed by an AwaitLock action.
 class CommitProtocol {
  public:
   // Each of the first six is answered by one Outcome.
@@ -91,6 +94,7 @@ class CommitProtocol {
     revalidating,
     locking,
     replaying,
+    replaying_rows,
     revalidating_retained,
     finished,
   };
@@ -103,6 +107,10 @@ class CommitProtocol {
   // Returns whether any commands can be replayed that the previous selection lacked.
   [[nodiscard]] bool select_commands(bool includes_uncontended);
   [[nodiscard]] std::string encode_replay_request() const;
+  // Returns whether to replay rows. It does so at most once, and only if `is_contended` selects no
+  // access outside the replayable rows, and unless `is_forced` one within them.
+  [[nodiscard]] bool select_batch(CommandTrace::AccessPredicate is_contended, bool is_forced);
+  [[nodiscard]] bool select_batch_for(std::string_view key);
 
   [[nodiscard]] SubmitFragments take_unsubmitted_fragments();
   void handle_fragment_outcome(OutcomeKind kind);
@@ -141,6 +149,9 @@ class CommitProtocol {
   // A SubmitCommit has not been refused.
   bool may_have_committed_ = false;
 
+  // As options_.replay_policy, which the limits on a replay of commands may have reset.
+  ReplayPolicy batch_policy_;
+  std::optional<OriginBatch> batch_;
   CommandList replayed_commands_;
   std::string encoded_commands_;
   int replay_resubmission_count_ = 0;

@@ -99,14 +99,19 @@ ReplayRequest ReplayRequest::from_bytes(std::string_view bytes) {
   return request;
 }
 
+std::string begin_retained_read_set(const Workspace& workspace,
+                                    SequenceNumber valid_sequence_number) {
+  return begin_read_set(
+      {valid_sequence_number, std::min(workspace.reads.get_earliest_expiry(),
+                                       workspace.query_reads.get_earliest_expiry())});
+}
+
 WriteSet make_retained_write_set(const Workspace& workspace, const CommandList& replayed_commands,
                                  SequenceNumber valid_sequence_number) {
   const auto is_retained = [&](CommandId command) {
     return !std::ranges::binary_search(replayed_commands, command);
   };
-  const WallTime earliest_expiry =
-      std::min(workspace.reads.get_earliest_expiry(), workspace.query_reads.get_earliest_expiry());
-  WriteSet retained{.read_set = begin_read_set({valid_sequence_number, earliest_expiry}) +
+  WriteSet retained{.read_set = begin_retained_read_set(workspace, valid_sequence_number) +
                                 workspace.encode_dependencies(is_retained)};
   absl::InlinedVector<std::string_view, 8> keys;
   workspace.trace.find_access([&](const CommandTrace::Access& access) {

@@ -35,6 +35,9 @@ struct ReplayRequest {
   std::string_view commands;
   // Such a transaction must lock the rows that it leaves unchanged, which a replay cannot.
   bool has_been_read_committed = false;
+  // From version 6: an encoded BatchRows, or nothing. With one, `retained` has the whole first
+  // execution, and `commands` is EncodedBatch::command.
+  std::string_view batch_rows;
   // The rest of the encoding: what attach_lock_claim() adds to a read-set, or nothing.
   std::string_view lock_claim;
 
@@ -51,8 +54,15 @@ struct ReplayRequest {
     }
     archive(timeout, contended_keys, retained.read_set, retained.mutations, commands,
             has_been_read_committed);
+    if (format_version >= ClusterVersion::v6) {
+      archive(batch_rows);
+    }
   }
 };
+
+// The start of a retained read-set.
+[[nodiscard]] std::string begin_retained_read_set(const Workspace& workspace,
+                                                  SequenceNumber valid_sequence_number);
 
 // Returns the write-set of all commands but `replayed_commands`. It claims that their dependencies
 // hold at `valid_sequence_number`.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "transaction/locks/written_runs.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -21,6 +22,11 @@ constexpr std::size_t max_compared_key_count = 16;
 constexpr std::size_t max_remembered_size = 2048;
 // Every node's applier indexes the intervals of a request in one step.
 constexpr std::size_t max_cover_size = std::size_t{64} << 10U;
+// The same step may take this much for a retry, whose lock keeps other commits waiting.
+constexpr std::size_t max_retry_cover_size = std::size_t{256} << 10U;
+// For all locks of one implicit transaction, each of which gets half of the remainder.
+constexpr Duration total_wait_budget = 120s;
+constexpr std::size_t max_unbudgeted_key_count = 32;
 // A client that pauses between statements delays other writers by at most this much.
 constexpr Duration max_client_lifetime = 10s;
 constexpr Duration max_rerun_lifetime = 60s;
@@ -37,11 +43,16 @@ bool overlaps_range(const ConflictHistory& history, KeyRange range) {
   });
 }
 
+std::vector<KeyInterval> cover_rows_within(std::vector<KeyInterval> intervals,
+                                           std::size_t max_size) {
+  std::erase_if(intervals, [](const KeyInterval& interval) { return !is_row_key(interval.begin); });
+  return KeyIntervalSet(std::move(intervals), max_size).get_intervals();
+}
+
 }  // namespace
 
 std::vector<KeyInterval> cover_rows(std::vector<KeyInterval> intervals) {
-  std::erase_if(intervals, [](const KeyInterval& interval) { return !is_row_key(interval.begin); });
-  return KeyIntervalSet(std::move(intervals), max_cover_size).get_intervals();
+  return cover_rows_within(std::move(intervals), max_cover_size);
 }
 
 void ImplicitLocks::begin_attempt(AttemptKind kind) {
@@ -55,7 +66,7 @@ void ImplicitLocks::begin_attempt(AttemptKind kind) {
     write_turn_ = std::move(session->write_turn_);
   } else {
     session->write_turn_.reset();
-    session->blocked_commit_count_ = 0;
+    session->blocked_commit_count_ = session->budgeted_lock_count_ = 0;
   }
   if (session->history_ && session->history_->is_expired(start_time_)) {
     session->history_.reset();
@@ -136,7 +147,7 @@ bool ImplicitLocks::lock_history() {
   try {
     lock_intervals(history_->intervals, lifetime,
                    std::min(lifetime * (1 << doubling_count), max_lifetime),
-                   history_->interval_modes);
+                   history_->interval_modes, take_wait_budget());
   } catch (const NotPrimaryError&) {
     // It may be a stale read. A write is refused later.
     return false;
@@ -144,8 +155,22 @@ bool ImplicitLocks::lock_history() {
   return true;
 }
 
+Duration ImplicitLocks::take_wait_budget() {
+  const std::vector<KeyInterval>& intervals = history_->intervals;
+  if (kind_ != AttemptKind::server_rerun ||
+      transaction_.services.channel->get_cluster_version() < ClusterVersion::v6 ||
+      (intervals.size() <= max_unbudgeted_key_count &&
+       std::ranges::all_of(intervals, &KeyInterval::is_single_key))) {
+    return Duration::zero();
+  }
+  constexpr int max_halving_count = 16;
+  return total_wait_budget /
+         (1 << std::min(++requester_.get_session().budgeted_lock_count_, max_halving_count));
+}
+
 void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
-                                   Duration blocker_timeout, std::vector<LockMode> interval_modes) {
+                                   Duration blocker_timeout, std::vector<LockMode> interval_modes,
+                                   Duration wait_budget) {
   if (intervals.empty()) {
     return;
   }
@@ -156,6 +181,10 @@ void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration 
     request.kind = LockKind::shared_retry;
     request.mode = std::ranges::max(interval_modes);
     request.interval_modes = std::move(interval_modes);
+  }
+  if (wait_budget > Duration::zero()) {
+    request.kind = LockKind::shared_retry;
+    request.wait_budget = wait_budget;
   }
   std::unique_ptr<LockHandle> handle = requester_.submit_request({std::move(request)});
   if (requester_.wait_for_decision(*handle, blocker_timeout) == LockState::granted) {
@@ -352,14 +381,25 @@ KeyIntervalSet ImplicitLocks::compute_write_cover() const {
   return cover;
 }
 
-std::vector<KeyInterval> ImplicitLocks::cover_keys() const {
+std::vector<KeyInterval> ImplicitLocks::cover_keys(std::string_view conflicting_key) const {
   std::vector<KeyInterval> intervals = compute_write_cover().get_intervals();
+  // Widened intervals would stop the writers of all rows between the keys.
+  if (!std::ranges::all_of(intervals, &KeyInterval::is_single_key)) {
+    const std::shared_ptr<const Snapshot> latest = transaction_.services.storage.get_snapshot();
+    run_on_reader_thread([&] {
+      const bool includes_new_keys =
+          transaction_.writes.contains_key(conflicting_key) &&
+          !read_row(*transaction_.snapshot, conflicting_key, nullptr).is_present();
+      intervals =
+          list_written_runs(transaction_.writes, *latest, includes_new_keys, max_retry_cover_size);
+    });
+  }
   transaction_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
     if (read.kind != ReadKind::existence) {
       intervals.push_back(KeyInterval::from_read(read));
     }
   });
-  return cover_rows(std::move(intervals));
+  return cover_rows_within(std::move(intervals), max_retry_cover_size);
 }
 
 // A scanned range that contains the key, or else the key alone.
@@ -405,7 +445,10 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict, bool is_at_co
     session->history_.reset();
     return;
   }
-  const bool is_large = transaction_.writes.get_index().estimate_key_count() >= min_large_key_count;
+  // A staged transaction has too few attempts to wait for more losses.
+  const bool is_large =
+      transaction_.writes.get_index().estimate_key_count() >= min_large_key_count ||
+      conflict.was_staged;
   // Exclusive locks would turn the autocommit writers of a hot row into a queue that never ends.
   if (was_blocked_ && !is_client_retriable && !is_large && !retry_lock_) {
     session->write_turn_ = std::move(write_turn_);
@@ -432,10 +475,10 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict, bool is_at_co
   ConflictHistory& history = *history_;
   history.certified_keys.reset();
   if (is_at_commit && is_client_retriable && !is_large) {
-    history.certified_keys.emplace(cover_keys(), max_remembered_size);
+    history.certified_keys.emplace(cover_keys(conflict.key), max_remembered_size);
   }
   if (++history.abort_count >= min_covering_abort_count || is_large) {
-    history.intervals = cover_keys();
+    history.intervals = cover_keys(conflict.key);
   }
   const auto add_interval = [&history](KeyInterval interval) {
     std::erase(history.intervals, interval);

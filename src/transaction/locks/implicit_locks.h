@@ -56,7 +56,8 @@ class ImplicitLocks {
   // Keeps other commits away from the intervals until this attempt ends. Waits, but
   // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
   void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
-                      Duration blocker_timeout, std::vector<LockMode> interval_modes = {});
+                      Duration blocker_timeout, std::vector<LockMode> interval_modes = {},
+                      Duration wait_budget = {});
 
   void release_retry_lock() { retry_lock_.reset(); }
 
@@ -71,13 +72,20 @@ class ImplicitLocks {
   [[nodiscard]] const ConflictHistory* find_history() const;
   [[nodiscard]] bool holds_key(std::string_view key) const;
   [[nodiscard]] bool holds_intervals() const { return retry_lock_ && retry_lock_->is_granted(); }
+  // Whether the lock of this attempt has ended because others have waited too long for it.
+  [[nodiscard]] bool has_exceeded_wait_budget() const {
+    return retry_lock_ && retry_lock_->get_ticket().state == LockState::over_budget;
+  }
   [[nodiscard]] std::vector<LockHandle*> get_handles() const;
 
  private:
   // For ConflictHistory::interval_modes.
   [[nodiscard]] std::vector<LockMode> choose_interval_modes(const ConflictHistory& history) const;
-  // A bounded number of intervals that cover the written keys, and the rows read.
-  [[nodiscard]] std::vector<KeyInterval> cover_keys() const;
+  // A bounded number of intervals that cover the rows read, and the written keys. Of many written
+  // keys, the new ones count only if `conflicting_key` was new too.
+  [[nodiscard]] std::vector<KeyInterval> cover_keys(std::string_view conflicting_key) const;
+  // For the lock of history_. Zero if it has no limit.
+  [[nodiscard]] Duration take_wait_budget();
   // Contains every written key. Precondition: the commit has begun.
   [[nodiscard]] const KeyIntervalSet& get_write_cover();
   [[nodiscard]] KeyIntervalSet compute_write_cover() const;

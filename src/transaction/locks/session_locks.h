@@ -71,6 +71,8 @@ class SessionLocks {
   std::unique_ptr<ConflictHistory> history_;
   // These pass from an attempt to its rerun by the server.
   int blocked_commit_count_ = 0;
+  // The implicit locks with a wait budget that the server's reruns have requested.
+  int budgeted_lock_count_ = 0;
   std::unique_ptr<LockHandle> write_turn_;
 };
 

@@ -26,8 +26,9 @@ void ParkedReplays::park_replay(const std::shared_ptr<OrderingService>& service,
     return;
   }
   queue.number = ++last_number_;
-  const LockId id =
-      service->request_turn(key, mode, [this, queue_key = entry->first, number = queue.number] {
+  const LockId id = service->request_turn(
+      {.kind = LockKind::write, .mode = mode, .intervals = {KeyInterval::from_keys(key, key)}},
+      [this, queue_key = entry->first, number = queue.number] {
         executor_.post([this, queue_key, number] { resume_waiters(queue_key, number); });
       });
   absl::Cleanup end_turn = [service, id] { service->end_turn(id); };

@@ -7,8 +7,10 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/fiber.h"
+#include "transaction/commit/batch_replay.h"
 #include "transaction/limits.h"
 #include "transaction/locks/transaction_locks.h"
+#include "transaction/replay/batch_turn.h"
 
 namespace quorate {
 namespace {
@@ -171,6 +173,13 @@ void ReplayWorker::run_replay(std::unique_ptr<Replay> replay) {
 
 bool ReplayWorker::execute_and_order(Replay& replay) {
   OrderingService& service = *replay.service;
+  std::optional<ReceivedBatch> batch;
+  std::optional<BatchTurn> turn;
+  if (!replay.request.batch_rows.empty()) {
+    turn.emplace(service, batch.emplace(replay.request).make_turn_request(),
+                 replay.request.lock_claim)
+        .wait_for_grant(replay.deadline);
+  }
   for (int execution_count = 0; execution_count < max_execution_count;) {
     ReplayExecutor* executor = executor_;
     if (executor == nullptr || SystemClock().get_monotonic_time() >= replay.deadline) {
@@ -185,14 +194,25 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
       continue;
     }
     ++execution_count;
+    // After the snapshot, so that a conflict of a retained row leads to another execution.
+    std::optional<ReplayRequest> selection;
+    if (batch && turn) {
+      const auto stale_indexes = service.find_stale_reads(replay.request.retained.read_set);
+      selection = stale_indexes ? batch->select_rows(*stale_indexes) : std::nullopt;
+      if (!selection) {
+        return false;
+      }
+      selection->lock_claim = turn->get_lock_claim();
+      services_.counters.replayed_row_count += batch->get_selected_row_count();
+    }
+    const ReplayRequest& request = selection ? *selection : replay.request;
     Transaction transaction(
         services_, std::move(snapshot),
         {.is_replay = true, .has_been_read_committed = replay.request.has_been_read_committed});
-    const std::optional<std::string> result =
-        executor->execute_commands(transaction, replay.request.commands,
-                                   replay.request.format_version, [&] { check_budget(replay); });
+    const std::optional<std::string> result = executor->execute_commands(
+        transaction, request.commands, request.format_version, [&] { check_budget(replay); });
     if (!result || result->size() > max_replay_size ||
-        transaction.get_written_byte_count() > max_replay_size) {
+        transaction.get_written_byte_count() > (batch ? staging_threshold : max_replay_size)) {
       return false;
     }
     if (std::string_view claim = replay.request.lock_claim;
@@ -200,9 +220,8 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
       return false;
     }
     ++services_.counters.replay_count;
-    if (try_finish_replay(service, replay.forwarded.id, replay.request,
-                          transaction.make_write_set(), *result,
-                          [&](std::string_view key, LockMode mode) {
+    if (try_finish_replay(service, replay.forwarded.id, request, transaction.make_write_set(),
+                          *result, [&](std::string_view key, LockMode mode) {
                             if (can_park(replay)) {
                               replay.locked_write.emplace(key, mode);
                             }

@@ -25,6 +25,53 @@ CommandId CommandTrace::begin_command() {
 void CommandTrace::end_command(bool is_replayable) {
   commands_.back().is_replayable = is_replayable;
   current_command_ = no_command;
+  current_row_ = no_batch_row;
+}
+
+bool CommandTrace::try_begin_batch() {
+  if (!is_recording_ || !is_in_command() || batch_command_ != no_command) {
+    return false;
+  }
+  batch_command_ = current_command_;
+  log_record_rows_.clear();
+  return true;
+}
+
+void CommandTrace::cancel_batch() {
+  if (batch_command_ == current_command_) {
+    batch_command_ = no_command;
+    is_recording_ = is_enabled_;
+  }
+}
+
+// The rows that run again see a later snapshot than all other reads, so those must be certified.
+CommandId CommandTrace::find_batch() const {
+  return batch_command_ != no_command && is_recording_ &&
+                 commands_[batch_command_ - 1].is_replayable && outdated_size_ == 0 &&
+                 find_last_untraced_reader({}) == no_command
+             ? batch_command_
+             : no_command;
+}
+
+void CommandTrace::record_log_record(WritePosition position) {
+  if (current_row_ != no_batch_row && batch_command_ == current_command_ && is_recording_) {
+    // A routine's handler may have rolled records back.
+    while (!log_record_rows_.empty() && log_record_rows_.back().first >= position.write_count) {
+      log_record_rows_.pop_back();
+    }
+    log_record_rows_.emplace_back(position.write_count, current_row_);
+  }
+}
+
+BatchRowId CommandTrace::find_log_record_row(WritePosition position) const {
+  const auto found =
+      std::ranges::lower_bound(log_record_rows_, std::pair(position.write_count, no_batch_row));
+  return found != log_record_rows_.end() && found->first == position.write_count ? found->second
+                                                                                 : no_batch_row;
+}
+
+CommandList CommandTrace::group_batch_rows(std::size_t row_count) const {
+  return group_members(row_count + 1, [this](const Access& access) { return get_row_of(access); });
 }
 
 void CommandTrace::roll_back_to(TracePosition position) {
@@ -34,6 +81,9 @@ void CommandTrace::roll_back_to(TracePosition position) {
 }
 
 void CommandTrace::discard_after(TracePosition position) {
+  if (batch_command_ > position.command_count) {
+    batch_command_ = no_command;
+  }
   commands_.resize(position.command_count);
   accesses_.resize(position.offset);
   outdated_size_ = std::min(outdated_size_, accesses_.size());
@@ -41,13 +91,19 @@ void CommandTrace::discard_after(TracePosition position) {
 
 void CommandTrace::append_access(AccessKind kind, const CertifiedRead& keys) {
   if (!is_row_key(keys.key)) {
-    is_enabled_ = kind != AccessKind::write;
+    if (kind == AccessKind::write) {
+      is_enabled_ = is_recording_ = false;
+    }
     return;
   }
   accesses_.reserve(initial_capacity);
-  Encoder{accesses_}(current_command_, kind);
+  // A cursor records its range when it closes, and later rows may use what it has read.
+  Encoder{accesses_}(current_command_, kind,
+                     keys.kind == ReadKind::range ? no_batch_row : current_row_);
   append_read(accesses_, keys);
   is_enabled_ = accesses_.size() <= max_command_trace_size;
+  is_recording_ =
+      is_enabled_ || (batch_command_ != no_command && accesses_.size() <= max_batch_trace_size);
 }
 
 bool CommandTrace::find_access(AccessPredicate predicate) const {
@@ -91,7 +147,7 @@ CommandId CommandTrace::find_last_untraced_reader(const CommandList& replayed_co
 bool CommandTrace::find_encoded_access(std::string_view accesses, AccessPredicate predicate) {
   for (Decoder decoder{accesses}; !decoder.is_at_end();) {
     Access access;
-    decoder(access.command, access.kind);
+    decoder(access.command, access.kind, access.row);
     access.keys = decode_read(decoder);
     if (predicate(access)) {
       return true;
@@ -102,39 +158,49 @@ bool CommandTrace::find_encoded_access(std::string_view accesses, AccessPredicat
 
 // Union-find. A reference to a row is independent of the row's updates; combine_write_sets() checks
 // that the row is not removed.
-CommandList CommandTrace::group_commands() const {
-  CommandList groups(commands_.size() + 1);
-  std::iota(groups.begin(), groups.end(), no_command);
-  const auto find_group = [&](CommandId command) {
-    while (groups[command] != command) {
-      command = groups[command] = groups[groups[command]];
+CommandList CommandTrace::group_members(
+    std::size_t member_count, absl::FunctionRef<std::uint32_t(const Access&)> get_member) const {
+  CommandList groups(member_count);
+  std::iota(groups.begin(), groups.end(), 0);
+  const auto find_group = [&](std::uint32_t member) {
+    while (groups[member] != member) {
+      member = groups[member] = groups[groups[member]];
     }
-    return command;
+    return member;
   };
-  using Write = std::pair<std::string_view, CommandId>;
+  const auto merge_groups = [&](std::uint32_t left, std::uint32_t right) {
+    left = find_group(left);
+    right = find_group(right);
+    groups[std::max(left, right)] = std::min(left, right);
+  };
+  using Write = std::pair<std::string_view, std::uint32_t>;
   absl::InlinedVector<Write, 16> writes;
   find_access([&](const Access& access) {
     if (access.kind == AccessKind::write) {
-      writes.emplace_back(access.keys.key, access.command);
+      writes.emplace_back(access.keys.key, get_member(access));
     }
     return false;
   });
-  std::ranges::sort(writes);
+  // One writer of each key suffices, because a write is an access too.
+  std::ranges::sort(writes, is_key_less, &Write::first);
+  writes.erase(std::ranges::unique(writes, {}, &Write::first).begin(), writes.end());
   find_access([&](const Access& access) {
-    for (const Write* write = std::ranges::lower_bound(writes, access.keys.key, {}, &Write::first);
+    for (const Write* write =
+             std::ranges::lower_bound(writes, access.keys.key, is_key_less, &Write::first);
          write != writes.end() && access.keys.conflicts_with({.key = write->first}); ++write) {
-      groups[find_group(write->second)] = find_group(access.command);
+      merge_groups(write->second, get_member(access));
     }
     return false;
   });
-  for (CommandId command = no_command; command < groups.size(); ++command) {
-    groups[command] = find_group(command);
+  for (std::uint32_t member = 0; member < groups.size(); ++member) {
+    groups[member] = find_group(member);
   }
   return groups;
 }
 
 CommandList CommandTrace::select_groups(AccessPredicate predicate, bool requires_replay) const {
-  const CommandList groups = group_commands();
+  const CommandList groups =
+      group_members(commands_.size() + 1, [](const Access& access) { return access.command; });
   absl::InlinedVector<bool, 16> is_selected(groups.size());
   find_access([&](const Access& access) {
     is_selected[groups[access.command]] |= predicate(access);

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
@@ -24,13 +26,38 @@ class CommandTrace {
     CommandId command = no_command;
     AccessKind kind = AccessKind::write;
     CertifiedRead keys;
+    // Meaningful only in the batch's command.
+    BatchRowId row = no_batch_row;
   };
   using AccessPredicate = absl::FunctionRef<bool(const Access&)>;
 
   // Call before the first access. The trace disables itself beyond max_command_trace_size, and at a
   // write of anything but a row.
-  void enable_recording() { is_enabled_ = true; }
+  void enable_recording() { is_enabled_ = is_recording_ = true; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
+  // With a batch, it goes on recording up to max_batch_trace_size, for the replay of rows alone.
+  [[nodiscard]] bool is_recording() const { return is_recording_; }
+
+  // Makes the current command the transaction's batch: a statement that handles its input rows one
+  // by one, so that each can be replayed without the others. Returns false if there is a batch
+  // already. See journal/row-replay.md.
+  [[nodiscard]] bool try_begin_batch();
+  // Has no effect outside the batch's command.
+  void cancel_batch();
+  // The following accesses of single keys, and the log records, belong to `row`. Returns the
+  // previous one.
+  BatchRowId select_batch_row(BatchRowId row) { return std::exchange(current_row_, row); }
+  [[nodiscard]] BatchRowId get_batch_row() const { return current_row_; }
+  // The batch, or no_command unless its rows can be replayed.
+  [[nodiscard]] CommandId find_batch() const;
+  void record_log_record(WritePosition position);
+  [[nodiscard]] BatchRowId find_log_record_row(WritePosition position) const;
+  // By row: the least row that it is related to through written keys. No_batch_row stands for all
+  // other accesses of the transaction. Precondition: find_batch() finds one with `row_count` rows.
+  [[nodiscard]] CommandList group_batch_rows(std::size_t row_count) const;
+  [[nodiscard]] BatchRowId get_row_of(const Access& access) const {
+    return access.command == batch_command_ ? access.row : no_batch_row;
+  }
 
   // Accesses outside these calls belong to no_command, which is never replayed.
   CommandId begin_command();
@@ -53,7 +80,7 @@ class CommandTrace {
   // It is no_command only if there is no such read.
   [[nodiscard]] CommandId find_last_untraced_reader(const CommandList& replayed_commands) const;
   void record_access(AccessKind kind, const CertifiedRead& keys) {
-    if (is_enabled_) {
+    if (is_recording_) {
       append_access(kind, keys);
     }
   }
@@ -78,11 +105,17 @@ class CommandTrace {
 
   static bool find_encoded_access(std::string_view accesses, AccessPredicate predicate);
   void append_access(AccessKind kind, const CertifiedRead& keys);
-  // By command: the representative of all commands that are related to it.
-  [[nodiscard]] CommandList group_commands() const;
+  // For each of `member_count` commands or rows: the least one that is related to it.
+  [[nodiscard]] CommandList group_members(
+      std::size_t member_count, absl::FunctionRef<std::uint32_t(const Access&)> get_member) const;
   [[nodiscard]] CommandList select_groups(AccessPredicate predicate, bool requires_replay) const;
 
   bool is_enabled_ = false;
+  bool is_recording_ = false;
+  CommandId batch_command_ = no_command;
+  BatchRowId current_row_ = no_batch_row;
+  // Ascending by the write position of the record.
+  std::vector<std::pair<std::uint32_t, BatchRowId>> log_record_rows_;
   CommandId current_command_ = no_command;
   // The command that follows the last untraced read outside any command.
   CommandId untraced_read_successor_ = no_command;
@@ -92,6 +125,20 @@ class CommandTrace {
   std::string accesses_;
   // Of the outdated accesses at the start of accesses_.
   std::size_t outdated_size_ = 0;
+};
+
+// Selects a row of the batch while it exists.
+class BatchRowScope {
+ public:
+  BatchRowScope(CommandTrace& trace, BatchRowId row)
+      : trace_(trace), previous_row_(trace.select_batch_row(row)) {}
+  BatchRowScope(const BatchRowScope&) = delete;
+  BatchRowScope& operator=(const BatchRowScope&) = delete;
+  ~BatchRowScope() { trace_.select_batch_row(previous_row_); }
+
+ private:
+  CommandTrace& trace_;
+  BatchRowId previous_row_;
 };
 
 }  // namespace quorate

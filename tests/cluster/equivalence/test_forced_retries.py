@@ -28,6 +28,7 @@ METRIC_NAMES = {
     "statement": "quorate_statement_retries_total",
     "transaction": "quorate_transaction_retries_total",
     "replay": "quorate_replays_total",
+    "rows": "quorate_replayed_rows_total",
 }
 FEATURES = {
     **TOPICS,
@@ -79,6 +80,15 @@ FEATURES = {
         "SHOW quorate.min_sequence_number",
         "SELECT current_setting('quorate.last_sequence_number')::bigint > 0",
         "<UPDATE counter SET amount = amount + 1|DELETE FROM items WHERE id = KEY>",
+    ],
+    "batches": [
+        "UPDATE items SET amount = amount + TAG WHERE id IN (KEY, 2, 3, 9) RETURNING id, amount",
+        "UPDATE items SET amount = n FROM generate_series(1, KEY + 2) n WHERE id = n % 4",
+        "DELETE FROM items WHERE id = ANY ('{KEY, 4, 5}') AND amount > AMOUNT RETURNING id",
+        "INSERT INTO items (id, amount) SELECT generate_series(1, KEY + 3), AMOUNT "
+        "ON CONFLICT (id) DO <NOTHING|UPDATE SET amount = items.amount + 1> RETURNING id, amount",
+        "INSERT INTO copies SELECT generate_series(1, 9), 0 "
+        "ON CONFLICT (id) DO UPDATE SET amount = random() * 1000 RETURNING amount",
     ],
     "nested_queries": [
         "COPY <items|(UPDATE counter SET amount = amount + 1 RETURNING amount)> TO STDOUT",

@@ -103,6 +103,31 @@ class LockServiceTest : public testing::Test {
   LockClient west{2, make_submit_function(BootId{2})};
 };
 
+TEST_F(LockServiceTest, LockEndsOnceItsWaitersHaveUsedItsBudget) {
+  const Ticket holder = acquire_keys(
+      east, "abc", {{.kind = LockKind::shared_retry, .lifetime = 60s, .wait_budget = 4s}});
+  advance_clock(30s);
+  EXPECT_EQ(check_write({.key = "z"}), VerdictKind::commit);
+  EXPECT_EQ(check_write({.key = "a"}), VerdictKind::locked);
+  advance_clock(1s);
+  const Ticket waiter = acquire_keys(west, "bc");
+  advance_clock(1500ms);
+  EXPECT_EQ(holder->state, LockState::granted);
+  advance_clock(1ms);
+  EXPECT_EQ(holder->state, LockState::over_budget);
+  EXPECT_EQ(waiter->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, ShortHolderKeepsItsLockBeyondItsBudget) {
+  const Ticket holder = acquire_keys(
+      east, "a", {{.kind = LockKind::shared_retry, .lifetime = 60s, .wait_budget = 1ms}});
+  EXPECT_EQ(check_write({.key = "a"}), VerdictKind::locked);
+  advance_clock(WaitBudgets::min_hold_duration - 1ms);
+  EXPECT_EQ(holder->state, LockState::granted);
+  advance_clock(1ms);
+  EXPECT_EQ(holder->state, LockState::over_budget);
+}
+
 TEST_F(LockServiceTest, OnlyAdvisoryLocksAndWaitingRequestsOutliveEveryCopyOfTheTable) {
   const Ticket row = acquire_keys(east, "r");
   const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
@@ -219,7 +244,10 @@ TEST_F(LockServiceTest, TurnOfTheSequencerRunsBetweenTwoHoldersAndIsInNoReport) 
   const Ticket holder = acquire_keys(east, "r");
   const Ticket waiter = acquire_keys(west, "r");
   int begin_count = 0;
-  const LockId turn = service->request_turn("r", LockMode::row_exclusive, [&] { ++begin_count; });
+  const LockId turn = service->request_turn({.kind = LockKind::write,
+                                             .mode = LockMode::row_exclusive,
+                                             .intervals = {KeyInterval::from_keys("r", "r")}},
+                                            [&] { ++begin_count; });
   east.request_listing();
   order_commands();
   advance_clock(2s);
@@ -236,7 +264,10 @@ TEST_F(LockServiceTest, TurnOfTheSequencerRunsBetweenTwoHoldersAndIsInNoReport) 
 }
 
 TEST_F(LockServiceTest, TurnOfTheSequencerExpires) {
-  std::ignore = service->request_turn("r", LockMode::row_exclusive, [] {});
+  std::ignore = service->request_turn({.kind = LockKind::write,
+                                       .mode = LockMode::row_exclusive,
+                                       .intervals = {KeyInterval::from_keys("r", "r")}},
+                                      [] {});
   const Ticket waiter = acquire_keys(west, "r");
   EXPECT_EQ(waiter->state, LockState::waiting);
   advance_clock(100ms);

@@ -24,7 +24,11 @@ class TailOverlayTest : public testing::Test, public OrderingService {
   }
   void reject_request(SubmissionId, const Verdict&) override {}
   void decline(SubmissionId) override {}
-  LockId request_turn(std::string_view, LockMode, Task) override { return {}; }
+  [[nodiscard]] std::optional<std::vector<std::uint32_t>> find_stale_reads(
+      std::string_view) const override {
+    return std::nullopt;
+  }
+  LockId request_turn(LockRequest, Task) override { return {}; }
   void end_turn(LockId) override {}
 
   void order_put(std::string_view key, std::string_view value) {

@@ -10,6 +10,7 @@
 #include "sql/functions/volatile_results.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/replay_eligibility.h"
+#include "sql/session/replay/batch_rows.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
 #include "transaction/transaction.h"
@@ -31,6 +32,11 @@ std::size_t estimate_encoded_size(std::span<const Value> values) {
 }
 
 }  // namespace
+
+ReplayLog::ReplayLog(StatementEnvironment& environment, ClientChannel& channel)
+    : environment_(environment), channel_(channel) {}
+
+ReplayLog::~ReplayLog() = default;
 
 void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
                              absl::FunctionRef<ResultSummary()> run_query) {
@@ -67,8 +73,12 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   VolatileCallRecorder recorder(values_, max_replay_size, get_role);
   recorder.permits_routines = true;
   evaluation.volatile_call_handler = &recorder;
+  running_entry_ = &entry;
+  running_recorder_ = &recorder;
   const absl::Cleanup end_command = [&] {
     evaluation.volatile_call_handler = nullptr;
+    running_entry_ = nullptr;
+    running_recorder_ = nullptr;
     // The other statements are not replayed around routines whose effects are not listed.
     if (!is_replayable && transaction.get_statement_effects().contains(Effect::routine_call)) {
       transaction.record_effect(Effect::origin_dependency);
@@ -79,10 +89,30 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   // A suspended portal returns the other rows of its first execution, which no replay compares.
   is_replayable = !portal.execution && values_.size() <= max_replay_size &&
                   can_replay_statement(transaction.get_statement_effects());
+  if (const bool is_forced = entry.settings->forced_retry == ForcedRetry::rows;
+      entry.batch && entry.batch->get_row_count() < (is_forced ? 1 : min_batch_row_count)) {
+    transaction.get_trace().cancel_batch();
+    entry.batch.reset();
+  }
   entry.end_offset = values_.size();
   entry.output_end = channel_.get_output_position();
   entries_.reserve(initial_entry_capacity);
   entries_.push_back(std::move(entry));
+}
+
+// The client of a block receives each result before the commit.
+void ReplayLog::record_batch(Execution& execution) {
+  const StatementContext& context = environment_.get_context();
+  if (running_entry_ == nullptr || context.is_in_block || !execution.is_batch() ||
+      context.transaction->get_cluster_version() < ClusterVersion::v6) {
+    return;
+  }
+  running_entry_->batch = std::make_unique<BatchRecorder>(context.transaction->get_trace());
+  BatchRecorder* batch = running_entry_->batch.get();
+  running_recorder_->observe_call = [batch](std::string_view record) {
+    batch->record_volatile_call(record);
+  };
+  execution.set_batch_handler(*batch);
 }
 
 void ReplayLog::discard_entries_after(CommandId command) {
@@ -117,8 +147,24 @@ std::optional<std::string> ReplayLog::encode_commands(const CommandList& command
                         std::max(untraced_reader, transaction.find_last_outdated_reader(commands)));
 }
 
+std::optional<EncodedBatch> ReplayLog::encode_batch(CommandId command) {
+  const auto entry = std::ranges::find(entries_, command, &Entry::command);
+  if (entry == entries_.end() || !entry->batch ||
+      entry->output_begin < channel_.get_flushed_position()) {
+    return std::nullopt;
+  }
+  std::optional<std::string> encoded = encode_entries({command}, command, /*is_batch=*/true);
+  if (!encoded) {
+    return std::nullopt;
+  }
+  Encoder{*encoded}(entry->batch->get_plan_digest());
+  return EncodedBatch{*std::move(encoded), entry->batch->encode_rows()};
+}
+
 std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands,
-                                                     CommandId first_replaceable_command) {
+                                                     CommandId first_replaceable_command,
+                                                     bool is_batch) {
+  has_encoded_batch_ = is_batch;
   std::string encoded;
   encoded.reserve(initial_request_capacity);
   Encoder encoder(encoded);
@@ -126,6 +172,9 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
                        environment_.get_evaluation().transaction_time});
   if (has_immediate_constraints_) {
     encoder(ReplayedStatement{.text = immediate_constraints_text});
+  }
+  if (is_batch) {
+    encoder(ReplayedStatement{.text = batch_text});
   }
   const std::string_view values = values_;
   const Settings* settings = nullptr;
@@ -154,7 +203,8 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
         .parameters = values.substr(0, entry.calls_offset).substr(entry.parameters_offset),
         .max_row_count = entry.max_row_count,
         .statement_time = entry.statement_time,
-        .volatile_calls = values.substr(0, entry.end_offset).substr(entry.calls_offset),
+        .volatile_calls =
+            is_batch ? "" : values.substr(0, entry.end_offset).substr(entry.calls_offset),
         .received_result = is_received ? std::optional(entry.result) : std::nullopt});
   }
   return encoded;
@@ -180,7 +230,9 @@ void ReplayLog::replace_output(std::string_view replay_result) {
   }
   const std::uint64_t base_position = first_entry->output_begin;
   const std::string old_output = channel_.retract_output(base_position);
-  Decoder results(replay_result);
+  const std::string batch_result =
+      has_encoded_batch_ ? first_entry->batch->merge_results(replay_result) : std::string();
+  Decoder results(has_encoded_batch_ ? batch_result : replay_result);
   std::size_t kept_offset = 0;
   for (const Entry& entry : entries_) {
     if (entry.awaits_result) {

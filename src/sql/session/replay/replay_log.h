@@ -17,16 +17,21 @@
 
 namespace quorate::sql {
 
+class BatchRecorder;
+class VolatileCallRecorder;
+
 // The queries of the current transaction, with all that the sequencer needs to run them again. Not
 // thread-safe.
 class ReplayLog final : public CommandEncoder {
  public:
-  ReplayLog(StatementEnvironment& environment, ClientChannel& channel)
-      : environment_(environment), channel_(channel) {}
+  ReplayLog(StatementEnvironment& environment, ClientChannel& channel);
+  ~ReplayLog() override;
 
   // Calls `run_query`, which runs `portal` in the attached transaction and sends its result.
   void record_query(const Portal& portal, std::uint32_t max_row_count,
                     absl::FunctionRef<ResultSummary()> run_query);
+  // For `run_query`, before the first row of an execution that it reads to the end.
+  void record_batch(Execution& execution);
   // Whether `run_query` must compute ResultSummary::row_digest.
   [[nodiscard]] bool requires_digests() const {
     return environment_.get_settings().replays_transactions;
@@ -43,6 +48,7 @@ class ReplayLog final : public CommandEncoder {
 
   std::optional<std::string> encode_commands(const CommandList& commands) override;
   [[nodiscard]] ClusterVersion get_replay_version(const CommandList& commands) const override;
+  std::optional<EncodedBatch> encode_batch(CommandId command) override;
   // Its result must come out the same, even if the client has not received it.
   std::optional<std::string> encode_with_result(CommandId command) {
     return encode_entries({command}, command + 1);
@@ -69,11 +75,14 @@ class ReplayLog final : public CommandEncoder {
     ResultSummary result;
     // The latest replay returns a new result for it.
     bool awaits_result = false;
+    // Null unless it is the transaction's batch.
+    std::unique_ptr<BatchRecorder> batch;
   };
 
   // The results of the commands below `first_replaceable_command` count as received.
   std::optional<std::string> encode_entries(const CommandList& commands,
-                                            CommandId first_replaceable_command);
+                                            CommandId first_replaceable_command,
+                                            bool is_batch = false);
   void send_result(const Entry& entry, const ReplayedResult& result);
 
   StatementEnvironment& environment_;
@@ -81,7 +90,12 @@ class ReplayLog final : public CommandEncoder {
   // Ascending by command.
   std::vector<Entry> entries_;
   std::string values_;
+  // Within record_query(), if the query may be replayed.
+  Entry* running_entry_ = nullptr;
+  VolatileCallRecorder* running_recorder_ = nullptr;
   bool has_immediate_constraints_ = false;
+  // The commands that were encoded last are a batch.
+  bool has_encoded_batch_ = false;
 };
 
 }  // namespace quorate::sql

@@ -34,6 +34,29 @@ struct ResultSummary {
 // The text of a first statement that makes every constraint immediate, and has no result.
 inline constexpr std::string_view immediate_constraints_text = "SET CONSTRAINTS ALL IMMEDIATE";
 
+// The same for a statement that announces a batch. It is followed by the batch's statement, by
+// BatchPlan::digest, and by a ReplayedRow for each row to run.
+inline constexpr std::string_view batch_text = "BATCH";
+
+struct ReplayedRow {
+  struct VolatileCall {
+    // Among all calls of the statement.
+    std::uint32_t index = 0;
+    // From VolatileCallRecorder.
+    std::string_view record;
+
+    void serialize(auto& archive) { archive(index, record); }
+  };
+
+  // From 1.
+  std::uint32_t number = 0;
+  // Encoded like the parameters.
+  std::string_view input;
+  std::vector<VolatileCall> volatile_calls;
+
+  void serialize(auto& archive) { archive(number, input, volatile_calls); }
+};
+
 struct ReplayedStatement {
   // The session role, the role, Settings::values and, unless it is the default one, the database.
   // Empty if they equal the previous statement's.
@@ -56,7 +79,8 @@ struct ReplayedStatement {
   }
 };
 
-// A replay returns one for each statement without a received_result.
+// A replay returns one for each statement without a received_result. A batch returns the number of
+// each ReplayedRow, followed by one.
 struct ReplayedResult {
   // As in ResultSummary.
   std::uint64_t row_count = 0;

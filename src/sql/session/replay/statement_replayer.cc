@@ -10,6 +10,7 @@
 #include "sql/functions/volatile_results.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/replay_eligibility.h"
+#include "sql/session/replay/batch_rows.h"
 #include "sql/session/replay/replayed_statement.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
@@ -39,8 +40,10 @@ StatementPointer plan_statement(StatementEnvironment& environment,
 }
 
 // Appends a ReplayedResult to `results` unless the client has one. Returns false to decline.
+// `batch` may be null.
 bool run_statement(StatementEnvironment& environment, const ReplayedStatement& statement,
-                   const CompiledStatement& compiled, bool permits_routines, std::string& results) {
+                   const CompiledStatement& compiled, bool permits_routines, BatchPlayer* batch,
+                   std::string& results) {
   const std::shared_ptr<const Plan>& plan = compiled.plan;
   absl::InlinedVector<Value, 16> parameters;
   std::string_view encoded_parameters = statement.parameters;
@@ -62,6 +65,9 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
     transaction.record_effect(Effect::write);
   }
   Execution execution(plan, parameters, environment.get_context());
+  if (batch != nullptr) {
+    execution.set_batch_handler(*batch);
+  }
   ResultSummary summary;
   std::string rows;
   while ((statement.max_row_count == 0 || summary.row_count < statement.max_row_count) &&
@@ -82,7 +88,9 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
   if (!plan->returns_rows) {
     summary.row_count = execution.get_row_count();
   }
-  if (!statement.received_result) {
+  if (batch != nullptr) {
+    results = batch->encode_results();
+  } else if (!statement.received_result) {
     Encoder{results}(ReplayedResult{summary.row_count, rows});
   }
   const EffectSet effects = transaction.get_statement_effects();
@@ -114,6 +122,16 @@ std::optional<std::string> StatementReplayer::execute_commands(
   const bool permits_routines = version >= ClusterVersion::v6;
   for (ReplayedStatement statement; !decoder.is_at_end();) {
     decoder(statement);
+    std::optional<BatchPlayer> batch;
+    std::string batch_calls;
+    if (statement.text == batch_text) {
+      decoder(statement);
+      if (!batch.emplace(decoder).has_rows()) {
+        return results;
+      }
+      batch_calls = batch->join_volatile_calls();
+      statement.volatile_calls = batch_calls;
+    }
     if (statement.text == immediate_constraints_text) {
       environment->get_schema().savepoint_state.constraint_timing = {.defers_all = false};
       continue;
@@ -137,7 +155,8 @@ std::optional<std::string> StatementReplayer::execute_commands(
         statement.received_result ||
         std::ranges::none_of(compiled->plan->columns, depends_on_catalog, &ResultColumn::type);
     if (!is_formattable || compiled->plan->body->min_replay_version > version ||
-        !run_statement(*environment, statement, *compiled, permits_routines, results)) {
+        !run_statement(*environment, statement, *compiled, permits_routines,
+                       batch ? &*batch : nullptr, results)) {
       return std::nullopt;
     }
   }

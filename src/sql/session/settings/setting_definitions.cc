@@ -23,7 +23,8 @@ using enum SettingType;
 constexpr std::string_view isolation_levels =
     "serializable|repeatable read|read committed|read uncommitted";
 // In the order of ForcedRetry.
-constexpr std::string_view forced_retries = "off|validation|refresh|statement|transaction|replay";
+constexpr std::string_view forced_retries =
+    "off|validation|refresh|statement|transaction|replay|rows";
 constexpr std::string_view no_effect = "Accepted for compatibility; has no effect.";
 
 template <auto field>

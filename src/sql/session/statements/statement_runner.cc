@@ -230,6 +230,7 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
       }
       if (max_row_count == 0) {
         portal.execution->expect_full_read();
+        session.replay_log.record_batch(*portal.execution);
       }
       const ScopedAssignment prefetch(session.unprefetched_portal, &std::as_const(portal));
       return send_rows(session, portal, max_row_count);

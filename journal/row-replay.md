@@ -1,0 +1,27 @@
+# Replay of rows
+
+## Problem
+
+An upload of 3,000 scans updates about 2,600 parcels, and live scans change about a hundred of those while it runs and travels. It exceeded every limit
+of a replay, lost, and ran again under a lock that was held across the network. The live scans' p99 was 90 ms at 25,000 a second.
+
+## Invariant
+
+The result is that of running the whole transaction at its commit. A batch is a replay whose commands are rows, so the two rules of
+[Replay](replay.md) carry it: every read that is not repeated is certified, and the retained and the replayed parts share no written key.
+The sequencer tests both on the final write-set. A mistake in finding the changed rows therefore costs a decline, and no wrong answer.
+What these tests cannot see is state that an operator carries from one row to the next, so `find_batch_plan` lists the permitted nodes.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What runs for a changed row? | A separate evaluator of `SET` and `WHERE`, which would repeat joins, upserts, `MERGE`, policies and triggers | The same plan, with its input replaced by the recorded rows. A digest of the plan guards against another join order on the sequencer |
+| How are changed rows found? | Reading every row, which needs the disk | The conflict index |
+| How do the rounds end? | Without a lock. By arithmetic, certifying 5,000 keys takes as long as three more conflicts need. Under the sequencer's mutex, where user code would stall all commits | One round, under a lock that the sequencer takes and that no report lists |
+| What about rows that clerks have locked? | Waiting for one holder after the other. At 60,000 writes a second, three to seven of a backlog's rows are locked at any moment | That same lock, which waits in the queues. A waiting request delays no commit |
+| When? | For every batch, which puts each bulk upsert through the one replay thread | If it has a hot key, or after its first submission has met a conflict or a lock. It does not run again for that |
+
+A range belongs to no row, because a cursor records it late and a hash table may keep what it read. An event of a trigger or a
+foreign key carries its row to the end of the statement. A cascade cancels the batch, since its statement triggers see all rows at once.
+The change feed's description of a table belongs to no row either, or it would be dropped with the first one.

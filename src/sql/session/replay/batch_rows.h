@@ -1,0 +1,92 @@
+#pragma once
+
+// The two ends of the replay of a batch's rows. See journal/row-replay.md.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/codec.h"
+#include "sql/executor/batch_plan.h"
+#include "sql/session/replay/replayed_statement.h"
+#include "transaction/workspace/command_trace.h"
+
+namespace quorate::sql {
+
+// What each input row of a first execution has received and returned. Not thread-safe.
+class BatchRecorder final : public BatchHandler {
+ public:
+  // `trace` is used only during the execution.
+  explicit BatchRecorder(CommandTrace& trace) : trace_(trace) {}
+
+  [[nodiscard]] bool is_replay() const override { return false; }
+  [[nodiscard]] bool begin_batch(const BatchPlan* plan) override;
+  [[nodiscard]] bool read_input(std::span<Value> values,
+                                absl::FunctionRef<bool()> read_row) override;
+  void record_result(std::span<const Value> values) override;
+  void record_volatile_call(std::string_view record);
+
+  // Zero if the batch has not begun, or has exceeded a limit.
+  [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
+  [[nodiscard]] std::uint64_t get_plan_digest() const { return plan_digest_; }
+  // An encoded ReplayedRow for each row.
+  [[nodiscard]] std::vector<std::string> encode_rows() const;
+  // Returns the statement's encoded ReplayedResult, given that of BatchPlayer.
+  [[nodiscard]] std::string merge_results(std::string_view replayed_results) const;
+
+ private:
+  // Each part ends where that of the next row begins.
+  struct RowRecord {
+    std::size_t input_end = 0;
+    std::size_t result_end = 0;
+    std::uint64_t result_count = 0;
+  };
+  struct CallRecord {
+    BatchRowId row = no_batch_row;
+    std::string record;
+  };
+
+  void check_limits();
+
+  CommandTrace& trace_;
+  bool is_recording_ = false;
+  std::uint64_t plan_digest_ = 0;
+  std::vector<RowRecord> rows_;
+  std::string inputs_;
+  std::string results_;
+  std::vector<CallRecord> calls_;
+  std::size_t calls_size_ = 0;
+};
+
+// Supplies the rows of a request to the sequencer's execution. Not thread-safe.
+class BatchPlayer final : public BatchHandler {
+ public:
+  // Consumes the rest of `decoder`, whose bytes must outlive the player. Throws DecodeError.
+  explicit BatchPlayer(Decoder& decoder);
+
+  [[nodiscard]] bool is_replay() const override { return true; }
+  // Declines the replay if the origin has run another plan.
+  [[nodiscard]] bool begin_batch(const BatchPlan* plan) override;
+  [[nodiscard]] bool read_input(std::span<Value> values,
+                                absl::FunctionRef<bool()> read_row) override;
+  void record_result(std::span<const Value> values) override;
+
+  [[nodiscard]] bool has_rows() const { return !rows_.empty(); }
+  // Those of the rows, in their first order.
+  [[nodiscard]] std::string join_volatile_calls() const;
+  [[nodiscard]] std::string encode_results() const;
+
+ private:
+  struct RowResult {
+    std::uint64_t row_count = 0;
+    std::string rows;
+  };
+
+  std::uint64_t plan_digest_ = 0;
+  std::vector<ReplayedRow> rows_;
+  // One for each row that has been read.
+  std::vector<RowResult> results_;
+};
+
+}  // namespace quorate::sql
