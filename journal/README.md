@@ -135,6 +135,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The processor that takes the disk's interrupts](interrupt-processor.md)
 - [Which processors the log and the storage use](thread-placement.md)
 - [Serving 10,200 connections](client-connections.md)
+- [Compiled requests](compiled-requests.md)
 - [Client sockets: epoll against io_uring](client-sockets.md)
 - [The TLS library of the SQL port](client-tls.md)
 - [Logins under overload](reconnect-storms.md)

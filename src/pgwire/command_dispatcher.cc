@@ -1,10 +1,11 @@
 #include "pgwire/command_dispatcher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
-#include "common/codec.h"
 #include "pgwire/bind_message.h"
+#include "pgwire/compiled_messages.h"
 #include "sql/types/text_encoding.h"
 
 namespace quorate::pgwire {
@@ -12,9 +13,13 @@ namespace {
 
 constexpr std::size_t initial_restart_log_capacity = 255;
 
+bool ends_request(const Message& message) {
+  return message.type == 'S' || message.type == 'Q' || message.type == 'F';
+}
+
 }  // namespace
 
-bool CommandDispatcher::handle_message(const Message& message) {
+bool CommandDispatcher::handle_message(Message message) {
   if (message.type == 'X') {
     return false;
   }
@@ -23,48 +28,91 @@ bool CommandDispatcher::handle_message(const Message& message) {
     return true;
   }
   query_encoding_ = channel_.text_encoding;
-  if (!try_handle_message(message)) {
-    do {
-      handle_logged_messages();
-    } while (!try_handle_message(message));
-    session_.finish_restart();
+  if (!(message.type == 'B' && is_between_requests_ ? try_handle_request(message)
+                                                    : try_handle_message(message))) {
+    rerun_transaction(message);
   }
   return true;
 }
 
+void CommandDispatcher::finish_detached_message() {
+  const Message message = std::exchange(detached_message_, std::nullopt).value();
+  if (!try_run_action(message, [&] { session_.finish_detached_commit(message.type == 'Q'); })) {
+    rerun_transaction(message);
+  }
+}
+
+void CommandDispatcher::rerun_transaction(const Message& message) {
+  do {
+    handle_logged_messages();
+  } while (!try_handle_message(message));
+  session_.finish_restart();
+}
+
 void CommandDispatcher::handle_logged_messages() {
+  restart_log_.append(std::exchange(compiled_messages_, {}));
   std::string messages = std::exchange(restart_log_, {});
-  for (Decoder decoder{std::string_view(messages)}; !decoder.is_at_end();) {
-    Message message{.type = decoder.read_fixed<char>()};
-    decoder(message.body);
-    if (!try_handle_message(message)) {
-      log_message(message);
-      messages = std::exchange(restart_log_, {}).append(decoder.get_remaining());
-      decoder = Decoder(std::string_view(messages));
+  std::string_view remaining = messages;
+  while (const std::optional<Message> message = take_message(remaining)) {
+    if (!try_handle_message(*message)) {
+      log_message(*message);
+      messages = std::exchange(restart_log_, {}).append(remaining);
+      remaining = messages;
     }
   }
 }
 
+// The header of every message precedes its body, in the reader's buffer and in the log.
 void CommandDispatcher::log_message(const Message& message) {
   restart_log_.reserve(initial_restart_log_capacity);
-  restart_log_.push_back(message.type);
-  Encoder{restart_log_}(message.body);
+  restart_log_.append(message.body.data() - message_header_size,
+                      message_header_size + message.body.size());
 }
 
-bool CommandDispatcher::try_handle_message(const Message& message) {
-  if (is_skipping_until_sync_ && message.type != 'S') {
-    return true;
-  }
+void CommandDispatcher::begin_message() {
   if (session_.begin_message()) {
     restart_log_.clear();
     is_restart_log_complete_ = true;
   } else if (!is_restart_log_complete_) {
     session_.discard_restart_point();
   }
-  const bool ends_request = message.type == 'S' || message.type == 'Q' || message.type == 'F';
+}
+
+bool CommandDispatcher::try_handle_request(Message& message) {
+  sql::CompiledRequest request(session_);
+  const std::string_view messages = compile_request(message, channel_.get_reader(), request);
+  if (messages.empty()) {
+    return try_handle_message(message);
+  }
+  begin_message();
+  is_between_requests_ = false;
+  return try_run_action(message, [&] {
+    if (try_run_request(messages, channel_, request)) {
+      compiled_messages_ = messages;
+      message = channel_.get_reader().read_buffered_message(messages.data() + messages.size());
+    } else {
+      dispatch_message(message);
+    }
+  });
+}
+
+bool CommandDispatcher::try_handle_message(const Message& message) {
+  if (is_skipping_until_sync_ && message.type != 'S') {
+    return true;
+  }
+  begin_message();
   is_between_requests_ = is_between_requests_ && (message.type == 'H' || message.type == 'C');
+  return try_run_action(message, [&] { dispatch_message(message); });
+}
+
+bool CommandDispatcher::try_run_action(const Message& message, absl::FunctionRef<void()> action) {
   try {
-    dispatch_message(message);
+    try {
+      action();
+    } catch (const sql::SqlError& error) {
+      session_.confirm_error(error);
+      throw;
+    }
   } catch (const FatalError&) {
     throw;
   } catch (const sql::ConnectionClosedError&) {
@@ -78,20 +126,25 @@ bool CommandDispatcher::try_handle_message(const Message& message) {
       return false;
     }
     session_.report_current_exception();
-    if (!ends_request) {
+    if (!ends_request(message)) {
       // The client's Flush is skipped too, and it may be waiting for this error.
       is_skipping_until_sync_ = true;
       channel_.flush_output();
     }
   }
-  if (!ends_request && session_.can_restart() &&
+  if (ends_request(message) && session_.has_detached_commit()) {
+    detached_message_ = message;
+    return true;
+  }
+  if (!ends_request(message) && session_.can_restart() &&
       restart_log_.size() + message.body.size() <= max_restart_log_size) {
     log_message(message);
   } else {
     std::string().swap(restart_log_);
+    compiled_messages_ = {};
     is_restart_log_complete_ = false;
   }
-  if (ends_request) {
+  if (ends_request(message)) {
     is_skipping_until_sync_ = false;
     channel_.send_ready_for_query(session_.finish_request());
     channel_.flush_output();
@@ -102,7 +155,7 @@ bool CommandDispatcher::try_handle_message(const Message& message) {
   return true;
 }
 
-void CommandDispatcher::dispatch_message(const Message& message) try {
+void CommandDispatcher::dispatch_message(const Message& message) {
   FieldReader fields(message.body);
   switch (message.type) {
     case 'B':
@@ -149,9 +202,6 @@ void CommandDispatcher::dispatch_message(const Message& message) try {
           fmt::format("invalid frontend message type {}",
                       static_cast<unsigned>(static_cast<unsigned char>(message.type))));
   }
-} catch (const sql::SqlError& error) {
-  session_.confirm_error(error);
-  throw;
 }
 
 void CommandDispatcher::handle_parse(FieldReader& fields) {

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "common/assert.h"
 #include "common/prefetch.h"
 #include "pgwire/connection_loop.h"
 #include "runtime/fiber.h"
@@ -145,8 +146,16 @@ void Connection::process_input() {
     channel_.reserve_output();
   }
   try {
-    if (!fatal_error_ && (!handshake_ || process_handshake()) &&
-        (!dispatcher_ || process_commands()) && prepare_for_idle()) {
+    const bool is_open = dispatcher_ && dispatcher_->has_detached_message()
+                             ? continue_after_commit()
+                             : !fatal_error_ && (!handshake_ || process_handshake()) &&
+                                   (!dispatcher_ || process_commands());
+    // Even a connection that is being terminated completes its commit, and reports it.
+    if (dispatcher_ && dispatcher_->has_detached_message()) {
+      session_->submit_detached_commit([this] { start_fiber(); });
+      return;
+    }
+    if (is_open && prepare_for_idle()) {
       has_fiber_ = false;
       return;
     }
@@ -178,6 +187,7 @@ bool Connection::process_handshake() {
   handshake_.reset();
   schedule_liveness_check();
   loop_.get_context().record_handshake_end(/*was_stalled=*/false);
+  session_->allow_detached_commits();
   dispatcher_.emplace(*session_, channel_);
   const sql::TransactionStatus status = session_->finish_request();
   channel_.send_cancellation_key(session_->get_cancellation_key());
@@ -209,10 +219,9 @@ std::optional<Message> Connection::read_command(std::optional<RequestSample>& sa
 }
 
 // Returns false if the connection ends.
-bool Connection::process_commands() {
+bool Connection::process_commands(bool is_pipelined) {
   deadline_.reset();
   std::optional<RequestSample> sample;
-  bool is_pipelined = false;
   while (const std::optional<Message> message =
              read_command(sample, std::exchange(is_pipelined, true))) {
     EpollLoop::wait_for_stage(TurnStage::execution);
@@ -233,12 +242,19 @@ bool Connection::process_commands() {
     if (dispatcher_->is_between_requests()) {
       sample.reset();
     }
-    if (is_drained()) {
+    if (dispatcher_->has_detached_message() || is_drained()) {
       break;
     }
     yield_if_time_slice_expired();
   }
   return true;
+}
+
+// Returns false if the connection ends.
+bool Connection::continue_after_commit() {
+  dispatcher_->finish_detached_message();
+  return !fatal_error_ && (dispatcher_->has_detached_message() || is_drained() ||
+                           process_commands(/*is_pipelined=*/true));
 }
 
 // Returns false if the connection ends.
@@ -260,6 +276,7 @@ bool Connection::prepare_for_idle() {
     if (fatal_error_ || !process_commands()) {
       return false;
     }
+    QUORATE_ASSERT(!dispatcher_->has_detached_message(), "a listening session detaches a commit");
   }
   channel_.release_idle_memory();
   session_->finish_fiber();

@@ -41,7 +41,8 @@ class Connection final : public DescriptorHandler {
   void process_input();
   bool process_handshake();
   std::optional<Message> read_command(std::optional<RequestSample>& sample, bool is_pipelined);
-  bool process_commands();
+  bool process_commands(bool is_pipelined = false);
+  bool continue_after_commit();
   bool prepare_for_idle();
   [[nodiscard]] bool is_drained() const;
   // Whether the degraded node closes the session instead of starting the request that was just
@@ -54,6 +55,7 @@ class Connection final : public DescriptorHandler {
   void handle_timer(MonotonicTime timer_deadline);
 
   ConnectionLoop& loop_;
+  // Also while a detached commit waits, whose outcome starts the next fiber.
   bool has_fiber_ = false;
   bool is_closed_ = false;
   bool is_handshake_queued_ = false;

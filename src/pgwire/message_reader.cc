@@ -22,6 +22,18 @@ std::size_t get_size_limit(Framing framing, char type) {
 
 }  // namespace
 
+std::optional<Message> take_message(std::string_view& bytes) {
+  const auto length = bytes.size() < message_header_size
+                          ? 0
+                          : FieldReader(bytes.substr(1)).read_integer<std::uint32_t>();
+  if (length < 4 || length >= bytes.size()) {
+    return std::nullopt;
+  }
+  const Message message{bytes[0], bytes.substr(message_header_size, length - 4)};
+  bytes.remove_prefix(1 + length);
+  return message;
+}
+
 MessageReader::MessageReader(ByteStream& stream, std::function<void(std::size_t)> check_memory)
     : stream_(stream), check_memory_(std::move(check_memory)) {
   resize_buffer(initial_capacity);
@@ -48,22 +60,31 @@ std::optional<Message> MessageReader::extract_message(Framing framing) {
     return std::nullopt;
   }
   const Message message{type, {buffer_.get() + begin_ + type_size + 4, length - 4}};
-  last_type_ = type;
-  begin_ += type_size + length;
-  previewed_size_ -= std::min(previewed_size_, type_size + length);
+  consume_message(type, type_size + length);
   return message;
 }
 
+Message MessageReader::read_buffered_message(const char* end) {
+  std::string_view bytes(end, buffer_.get() + end_);
+  const Message message = take_message(bytes).value();
+  consume_message(message.type, end_ - begin_ - bytes.size());
+  return message;
+}
+
+void MessageReader::consume_message(char type, std::size_t size) {
+  last_type_ = type;
+  begin_ += size;
+  previewed_size_ -= std::min(previewed_size_, size);
+}
+
 std::optional<Message> MessageReader::preview_message() {
-  const std::string_view bytes =
-      std::string_view(buffer_.get(), end_).substr(begin_ + previewed_size_);
-  const auto length =
-      bytes.size() < 5 ? 0 : FieldReader(bytes.substr(1)).read_integer<std::uint32_t>();
-  if (length < 4 || length >= bytes.size() || bytes[0] == 'P') {
+  std::string_view bytes = get_buffered_bytes().substr(previewed_size_);
+  const std::optional<Message> message = take_message(bytes);
+  if (!message || message->type == 'P') {
     return std::nullopt;
   }
-  previewed_size_ += 1 + length;
-  return Message{bytes[0], bytes.substr(5, length - 4)};
+  previewed_size_ += message_header_size + message->body.size();
+  return message;
 }
 
 Message MessageReader::wait_for_message() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -17,6 +18,8 @@ namespace quorate::pgwire {
 inline constexpr std::size_t max_large_message_size = std::size_t{257} << 20U;
 // Every other message, and every message before authentication.
 inline constexpr std::size_t max_small_message_size = 10'000;
+// The type and length of a command.
+inline constexpr std::size_t message_header_size = 5;
 
 // The client is sent this error with severity FATAL, and the connection ends.
 struct FatalError : sql::SqlError {
@@ -30,6 +33,10 @@ struct Message {
   std::string_view body;
 };
 
+// Removes the first command from `bytes`. Returns nullopt, without an effect, unless it is
+// complete.
+[[nodiscard]] std::optional<Message> take_message(std::string_view& bytes);
+
 enum class Framing : std::uint8_t { startup, authentication, command };
 
 // Splits a stream into messages. The buffer grows only as bytes arrive.
@@ -41,6 +48,9 @@ class MessageReader {
   // Returns nullopt if no whole message is available now. The body is valid until the next call of
   // this method. Throws FatalError for an invalid length.
   std::optional<Message> read_message(Framing framing);
+  // Consumes the commands up to `end`, and the one that starts there, which it returns. They are
+  // complete in get_buffered_bytes(). Earlier bodies stay valid.
+  Message read_buffered_message(const char* end);
   // For the messages of a COPY. Suspends the fiber until one arrives. Its body is valid until the
   // next call of either method.
   Message wait_for_message();
@@ -49,16 +59,25 @@ class MessageReader {
   // Returns the next buffered command that has been neither read nor previewed, without consuming
   // it. It does not pass a Parse message, which changes the meaning of later ones.
   std::optional<Message> preview_message();
+  // Makes preview_message() continue after `message`, which is the last one read or a buffered one.
+  void skip_preview(const Message& message) {
+    previewed_size_ = std::max<std::size_t>(
+        previewed_size_, message.body.data() + message.body.size() - (buffer_.get() + begin_));
+  }
   // Whether the last message is an Execute, and no Sync is buffered right after it.
   [[nodiscard]] bool may_continue_pipeline() const {
     return last_type_ == 'E' && (begin_ == end_ || buffer_[begin_] != 'S');
   }
   void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
+  [[nodiscard]] std::string_view get_buffered_bytes() const {
+    return {buffer_.get() + begin_, end_ - begin_};
+  }
   [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
 
  private:
   std::optional<Message> extract_message(Framing framing);
+  void consume_message(char type, std::size_t size);
   bool fill_buffer(std::size_t required_size);
   void resize_buffer(std::size_t capacity);
   // Copies the unconsumed bytes to a new buffer, and returns the previous one.

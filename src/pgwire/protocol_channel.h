@@ -82,6 +82,7 @@ class ProtocolChannel final : public sql::ClientChannel {
   // An idle connection has no buffer, so each request gets one that the thread has just used.
   void reserve_output();
   void release_idle_memory();
+  [[nodiscard]] MessageReader& get_reader() { return reader_; }
   [[nodiscard]] bool has_begun_replication() const { return has_begun_replication_; }
 
  private:

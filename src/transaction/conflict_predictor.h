@@ -30,6 +30,10 @@ class ConflictPredictor {
   void record_recent_write(std::string_view key, WallTime time);
   // Returns whether a transaction that writes `key` should be replayed in advance.
   [[nodiscard]] bool try_admit_replay(std::string_view key, WallTime time);
+  // Whether it would, without counting that replay.
+  [[nodiscard]] bool may_admit_replay(std::string_view key, WallTime time) {
+    return has_credit(time) && frequent_keys_.contains_key(key, time);
+  }
 
  private:
   [[nodiscard]] bool has_credit(WallTime time) const {

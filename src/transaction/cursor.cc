@@ -3,13 +3,16 @@
 
 #include "common/assert.h"
 #include "storage/overlay_iterator.h"
+#include "transaction/direct_workspace.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
 
 Cursor::State::~State() {
-  if (transaction != nullptr) {
+  if (direct != nullptr) {
+    record_passed_range();
+  } else if (transaction != nullptr) {
     record_passed_range();
     auto& cursors = transaction->cursors;
     cursors.erase(std::ranges::find(cursors, this));
@@ -17,7 +20,7 @@ Cursor::State::~State() {
 }
 
 void Cursor::State::record_passed_range() const {
-  if (read_set == nullptr || !is_started) {
+  if ((direct != nullptr ? end.empty() : read_set == nullptr) || !is_started) {
     return;
   }
   CertifiedRead read{ReadKind::range, begin, end};
@@ -27,14 +30,23 @@ void Cursor::State::record_passed_range() const {
   } else if (current_row != nullptr) {
     read.key = current_row->key;
   }
-  read_set->add(read);
+  direct != nullptr ? direct->record_read(read) : read_set->add(read);
 }
 
 Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
-  State& state = *state_;
-  state.locks.get_implicit_locks().observe_read(range, mode.intent);
   auto cursor = std::make_unique<Cursor::State>();
   cursor->direction = direction;
+  if (DirectWorkspace* direct = state_.direct) {
+    if (direct->begin_scan(range, mode)) {
+      cursor->begin = range.begin;
+      cursor->end = range.end;
+    }
+    cursor->direct = direct;
+    cursor->rows = direct->get_snapshot()->scan(range, direction);
+    return Cursor(std::move(cursor));
+  }
+  State& state = *state_;
+  state.locks.get_implicit_locks().observe_read(range, mode.intent);
   cursor->read_set = state.select_read_set(mode.intent);
   if (cursor->read_set != nullptr) {
     cursor->begin = range.begin;
@@ -61,7 +73,8 @@ Cursor::~Cursor() = default;
 bool Cursor::observe_next_rows() {
   constexpr int batch_size_limit = 256;
   State& state = *state_;
-  QUORATE_ASSERT(state.transaction != nullptr, "cursor is used after its transaction ended");
+  QUORATE_ASSERT(state.transaction != nullptr || state.direct != nullptr,
+                 "cursor is used after its transaction ended");
   if (std::exchange(state.is_started, true) && state.current_row == nullptr) {
     return false;
   }
@@ -71,8 +84,9 @@ bool Cursor::observe_next_rows() {
     // If the read throws, the previous row is no longer valid.
     state.current_row = nullptr;
     state.forget_observed_rows();
-    const std::span<const StoredRow> batch =
-        read_next_rows(*state.rows, state.max_batch_size, state.transaction->client);
+    const std::span<const StoredRow> batch = read_next_rows(
+        *state.rows, state.max_batch_size,
+        state.direct != nullptr ? &state.direct->get_client() : state.transaction->client);
     if (batch.empty()) {
       return false;
     }
@@ -83,8 +97,12 @@ bool Cursor::observe_next_rows() {
   }
   const StoredRow* row = state.current_row;
   if (row->version.expiry != no_expiry) {
-    std::ignore =
-        state.transaction->deadlines.observe_deadline(row->key, row->version, state.read_set);
+    if (state.direct == nullptr) {
+      std::ignore =
+          state.transaction->deadlines.observe_deadline(row->key, row->version, state.read_set);
+    } else if (!state.end.empty()) {
+      state.direct->record_expiry(row->version.expiry);
+    }
     if (row->version.sequence_number != uncommitted_version) {
       state.observed_expiry = std::min(state.observed_expiry, row->version.expiry);
     }
@@ -108,7 +126,10 @@ void Cursor::expect_bulk_read(FieldSet fields) {
 
 WallTime Cursor::get_expiry() const {
   const StoredRow& row = *state_->current_row;
-  return state_->transaction->deadlines.observe_deadline(row.key, row.version, nullptr).expiry;
+  return state_->direct != nullptr
+             ? row.version.expiry
+             : state_->transaction->deadlines.observe_deadline(row.key, row.version, nullptr)
+                   .expiry;
 }
 
 SequenceNumber Cursor::get_sequence_number() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "storage/snapshot.h"
 #include "transaction/conflict_predictor.h"
 #include "transaction/statistics.h"
 
@@ -23,6 +24,13 @@ class HotKeyTable {
   }
   // Returns whether `key` is hot, and if so extends its lifetime.
   bool renew_if_hot(std::string_view key, WallTime time) { return hot_keys_.renew_key(key, time); }
+  // A transaction other than a replay has found `version` of `key` in `snapshot`.
+  void record_read(std::string_view key, RowVersion version, const Snapshot& snapshot) {
+    if (version.is_present() &&
+        predictor_.is_recent_write(snapshot.get_sequence_number() - version.sequence_number)) {
+      predictor_.record_recent_write(key, snapshot.get_expiry_clock());
+    }
+  }
   [[nodiscard]] ConflictPredictor& get_predictor() { return predictor_; }
   [[nodiscard]] std::vector<KeyConflictCount> get_most_conflicting_keys() const;
 

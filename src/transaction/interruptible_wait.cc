@@ -12,12 +12,15 @@ namespace {
 
 constexpr Duration poll_interval = std::chrono::milliseconds(25);
 
-struct Wait {
+struct Wait final : PolledWait {
+  Wait(OneShotEvent& awaited_event, const TransactionClient& waiting_client)
+      : event(awaited_event), client(waiting_client) {}
+
   OneShotEvent& event;
   const TransactionClient& client;
   bool is_interrupted = false;
 
-  void poll_client() {
+  void poll_client() override {
     if (!event.is_signaled() && client.is_interrupted()) {
       is_interrupted = true;
       event.signal();
@@ -34,7 +37,7 @@ std::int64_t count_polls(Duration duration) {
 class WaitList {
  public:
   // Returns the argument for remove_wait().
-  std::size_t add_wait(Wait& wait, Duration grace_period, Executor& executor) {
+  std::size_t add_wait(PolledWait& wait, Duration grace_period, Executor& executor) {
     if (free_indexes_.empty()) {
       free_indexes_.push_back(slots_.size());
       slots_.emplace_back();
@@ -52,7 +55,7 @@ class WaitList {
 
  private:
   struct Slot {
-    Wait* wait = nullptr;
+    PolledWait* wait = nullptr;
     std::int64_t last_skipped_poll = 0;
   };
 
@@ -77,6 +80,8 @@ class WaitList {
   std::int64_t poll_count_ = 0;
   bool is_poll_scheduled_ = false;
 };
+
+thread_local WaitList wait_list;
 
 // Shared by a waiter and a callback, either of which may end first.
 struct PendingOutcome {
@@ -110,6 +115,14 @@ void deliver_outcome(std::shared_ptr<PendingOutcome> pending, Outcome outcome) {
 
 }  // namespace
 
+std::size_t add_polled_wait(PolledWait& wait, Duration grace_period, Executor& executor) {
+  return wait_list.add_wait(wait, grace_period, executor);
+}
+
+void remove_polled_wait(std::size_t index) {
+  wait_list.remove_wait(index);
+}
+
 bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* client,
                              Duration grace_period) {
   if (client == nullptr || event.is_signaled()) {
@@ -119,10 +132,9 @@ bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* clien
   const WaitScope scope(WaitEvent::lock);
   Wait wait{event, *client};
   if (Fiber* fiber = get_current_fiber()) {
-    thread_local WaitList list;
-    const std::size_t index = list.add_wait(wait, grace_period, get_fiber_executor(*fiber));
+    const std::size_t index = add_polled_wait(wait, grace_period, get_fiber_executor(*fiber));
     event.wait();
-    list.remove_wait(index);
+    remove_polled_wait(index);
   } else {
     for (std::int64_t poll_count = 1; !event.wait_for(poll_interval); ++poll_count) {
       if (poll_count > count_polls(grace_period)) {

@@ -249,7 +249,7 @@ void Transaction::renew_earlier_read(std::string_view key) {
 }
 
 bool Transaction::is_read_committed() const {
-  return state_->is_read_committed();
+  return !is_direct() && state_->is_read_committed();
 }
 
 void Transaction::enable_write_locks(bool is_enabled) {

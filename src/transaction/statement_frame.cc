@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "transaction/direct_workspace.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -128,7 +129,7 @@ void Transaction::record_effect(Effect effect) {
 }
 
 EffectSet Transaction::get_statement_effects() const {
-  return state_->get_statement_effects();
+  return is_direct() ? state_.direct->get_statement_effects() : state_->get_statement_effects();
 }
 
 bool Transaction::is_in_statement() const {
@@ -136,7 +137,7 @@ bool Transaction::is_in_statement() const {
 }
 
 bool Transaction::is_in_query() const {
-  return state_->get_view() != nullptr;
+  return is_direct() || state_->get_view() != nullptr;
 }
 
 bool Transaction::may_view_precede_catalog() const {

@@ -10,6 +10,7 @@
 #include "transaction/catalog_merge.h"
 #include "transaction/commit/snapshot_comparison.h"
 #include "transaction/commit_driver.h"
+#include "transaction/direct_workspace.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
 #include "transaction/schema_keys.h"
@@ -56,10 +57,8 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
                          });
   const RowVersion version =
       is_absent ? RowVersion{} : read_row(snapshot, key, value, state.client);
-  if (ConflictPredictor& predictor = state.services.hot_keys.get_predictor();
-      version.is_present() && !state.is_replay &&
-      predictor.is_recent_write(snapshot.get_sequence_number() - version.sequence_number)) {
-    predictor.record_recent_write(key, snapshot.get_expiry_clock());
+  if (!state.is_replay) {
+    state.services.hot_keys.record_read(key, version, snapshot);
   }
   ReadSet* read_set = state.select_read_set(mode.intent);
   if (read_set != nullptr) {
@@ -196,16 +195,22 @@ void Transaction::State::record_cursor_ranges() {
 
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
                          const TransactionOptions& options, std::uint64_t release_position)
-    : state_(std::make_unique<State>(services, std::move(snapshot), options)) {
+    : state_{std::make_unique<State>(services, std::move(snapshot), options)} {
   state_->release_position = release_position;
   state_->locks.get_implicit_locks().begin_attempt(options.attempt_kind);
 }
+Transaction::Transaction(DirectWorkspace& workspace) : state_{.direct = &workspace} {}
 Transaction::Transaction(Transaction&&) noexcept = default;
 Transaction& Transaction::operator=(Transaction&&) noexcept = default;
 Transaction::~Transaction() = default;
 
+void Transaction::StatePointer::throw_exceeded() const {
+  direct->throw_exceeded();
+}
+
 bool Transaction::get(std::string_view key, std::string& value, ReadMode mode, WallTime* expiry) {
-  const RowVersion version = read_visible_row(*state_, key, &value, mode);
+  const RowVersion version = is_direct() ? state_.direct->read_visible_row(key, &value, mode)
+                                         : read_visible_row(*state_, key, &value, mode);
   if (expiry != nullptr) {
     *expiry = version.expiry;
   }
@@ -213,6 +218,9 @@ bool Transaction::get(std::string_view key, std::string& value, ReadMode mode, W
 }
 
 bool Transaction::contains(std::string_view key, ReadMode mode) {
+  if (is_direct()) {
+    return state_.direct->read_visible_row(key, nullptr, mode).is_present();
+  }
   return read_visible_row(*state_, key, nullptr, mode).is_present();
 }
 
@@ -226,6 +234,9 @@ Cursor Transaction::scan_prefix(std::string_view prefix, ScanDirection direction
 }
 
 std::uint64_t Transaction::estimate_range_size(KeyRange range) const {
+  if (is_direct()) {
+    return state_.direct->get_snapshot()->estimate_size(range);
+  }
   const WriteBuffer& writes = state_->writes;
   const bool has_written_rows = writes.get_index().contains_key_in(range);
   return state_->snapshot->estimate_size(range) +
@@ -253,6 +264,9 @@ void Transaction::find_empty_range(KeyRange range, std::string_view start_key) {
 }
 
 void Transaction::certify_key(std::string_view key) {
+  if (is_direct()) {
+    return state_.direct->record_read({.key = key});
+  }
   state_->reads.add({.key = key});
   if (const Snapshot* original = state_->statement_catalog_snapshot.get();
       original != nullptr && is_schema_key(key)) [[unlikely]] {
@@ -277,14 +291,20 @@ void Transaction::ignore_own_removal(std::string_view key) {
 }
 
 bool Transaction::has_own_commits() const {
-  return !state_->own_entries.empty();
+  return !is_direct() && !state_->own_entries.empty();
 }
 
 void Transaction::put(std::string_view key, std::string_view value, WallTime expiry) {
+  if (is_direct()) {
+    return state_.direct->add_write({MutationKind::put, key, value, expiry});
+  }
   state_->add_write({MutationKind::put, key, value, expiry});
 }
 
 void Transaction::remove(std::string_view key) {
+  if (is_direct()) {
+    return state_.direct->add_write({.kind = MutationKind::remove, .key = key});
+  }
   state_->has_removals = true;
   state_->add_write({.kind = MutationKind::remove, .key = key});
 }
@@ -298,6 +318,9 @@ void Transaction::discard_range(KeyRange range) {
 }
 
 void Transaction::append_log_record(LogRecordKind kind, std::string_view payload) {
+  if (is_direct()) {
+    return state_.direct->append_log_record(kind, payload);
+  }
   CommandTrace& trace = state_->trace;
   trace.record_log_record(get_write_position());
   const LogRecordKey key{
@@ -315,21 +338,32 @@ std::shared_ptr<const Snapshot> Transaction::share_snapshot() const {
 }
 
 WritePosition Transaction::get_write_position() const {
-  return state_->writes.get_position();
+  return is_direct() ? state_.direct->get_write_position() : state_->writes.get_position();
 }
 
 bool Transaction::is_written_by_current_statement(std::string_view key,
                                                   std::optional<WritePosition> end) const {
+  if (is_direct()) {
+    return state_.direct->is_written_by_statement(key,
+                                                  end.value_or(get_write_position()).write_count);
+  }
   const auto* write = state_->writes.find(key, end.value_or(state_->writes.get_position()));
   return write != nullptr &&
          write->position >= state_->get_visible_position(Visibility::statement_start).write_count;
 }
 
 bool Transaction::has_written_key(std::string_view key) const {
+  if (is_direct()) {
+    return state_.direct->find_write(key) != nullptr;
+  }
   return state_->writes.find(key, state_->writes.get_position()) != nullptr;
 }
 
 bool Transaction::has_removed_key(std::string_view key) const {
+  if (is_direct()) {
+    const Mutation* write = state_.direct->find_write(key);
+    return write != nullptr && write->kind == MutationKind::remove;
+  }
   const BufferedWrite* write =
       state_->has_removals ? state_->writes.find(key, state_->writes.get_position()) : nullptr;
   return write != nullptr && write->mutation.kind == MutationKind::remove;
@@ -349,12 +383,25 @@ RowDeadlines& Transaction::get_deadlines() {
   return state_->deadlines;
 }
 
+WallTime Transaction::estimate_lifetime_start() const {
+  if (is_direct()) {
+    return std::max(get_expiry_clock(),
+                    state_.direct->get_services().channel->estimate_lifetime_start());
+  }
+  return state_->deadlines.estimate_lifetime_start();
+}
+
+void Transaction::certify_deadline(WallTime deadline) {
+  is_direct() ? state_.direct->record_expiry(deadline)
+              : state_->deadlines.certify_deadline(deadline);
+}
+
 TransactionLocks& Transaction::get_locks() {
   return state_->locks;
 }
 
 TransactionClient* Transaction::get_client() const {
-  return state_->client;
+  return is_direct() ? &state_.direct->get_client() : state_->client;
 }
 
 CommandId Transaction::begin_traced_command() {
@@ -383,6 +430,9 @@ void Transaction::end_traced_command(bool is_replayable) {
 }
 
 void Transaction::require_certification() {
+  if (is_direct()) {
+    return state_.direct->require_certification();
+  }
   require_primary(*state_);
   if (!state_->locks_writes) [[unlikely]] {
     state_->keep_snapshot();
@@ -398,7 +448,7 @@ void Transaction::require_certification() {
 }
 
 void Transaction::check_primary() const {
-  require_primary(*state_);
+  is_direct() ? state_.direct->check_primary() : require_primary(*state_);
 }
 
 void Transaction::wait_for_barrier() {
@@ -462,16 +512,20 @@ WriteSet Transaction::make_write_set() {
 }
 
 std::optional<SequenceNumber> Transaction::get_catalog_version() const {
+  if (is_direct()) {
+    return state_.direct->get_snapshot()->get_catalog_version();
+  }
   return state_->writes.has_catalog_writes() ? std::nullopt
                                              : state_->snapshot->get_catalog_version();
 }
 
 SequenceNumber Transaction::get_snapshot_sequence_number() const {
-  return state_->snapshot->get_sequence_number();
+  return (is_direct() ? state_.direct->get_snapshot() : state_->snapshot)->get_sequence_number();
 }
 
 ClusterVersion Transaction::get_cluster_version() const {
-  return state_->services.channel->get_cluster_version();
+  return (is_direct() ? state_.direct->get_services() : state_->services)
+      .channel->get_cluster_version();
 }
 
 WallTime Transaction::estimate_earliest_time() const {
@@ -479,7 +533,7 @@ WallTime Transaction::estimate_earliest_time() const {
 }
 
 WallTime Transaction::get_expiry_clock() const {
-  return state_->snapshot->get_expiry_clock();
+  return (is_direct() ? state_.direct->get_snapshot() : state_->snapshot)->get_expiry_clock();
 }
 
 bool Transaction::has_writes() const {
@@ -495,7 +549,7 @@ std::size_t Transaction::get_written_byte_count() const {
 }
 
 bool Transaction::is_replay() const {
-  return state_->is_replay;
+  return !is_direct() && state_->is_replay;
 }
 
 }  // namespace quorate

@@ -22,6 +22,7 @@
 namespace quorate {
 
 class CommandTrace;
+class DirectWorkspace;
 class KeyIntervalSet;
 class RowDeadlines;
 struct TransactionServices;
@@ -94,9 +95,15 @@ class Transaction {
   // Use TransactionManager::begin(). See RunningTransaction for `release_position`.
   Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
               const TransactionOptions& options, std::uint64_t release_position = 0);
+  // In direct mode, on `workspace`, which has begun and must outlive it.
+  explicit Transaction(DirectWorkspace& workspace);
   Transaction(Transaction&&) noexcept;
   Transaction& operator=(Transaction&&) noexcept;
   ~Transaction();
+
+  [[nodiscard]] bool is_direct() const { return state_.direct != nullptr; }
+  // Throws DirectModeExceeded in direct mode. Call it before work that must not end halfway.
+  void reject_direct_mode() const { static_cast<void>(state_.get()); }
 
   // Assigns to `value`, and to `*expiry` unless it is null, and returns true if the row exists.
   // `value` is assigned after any suspension, so it may be a buffer that fibers share.
@@ -152,6 +159,9 @@ class Transaction {
   // A write that only LogFollower reads. Precondition: the cluster version is at least 4.
   void append_log_record(LogRecordKind kind, std::string_view payload);
   [[nodiscard]] RowDeadlines& get_deadlines();
+  // Those of RowDeadlines, which direct mode supports too.
+  [[nodiscard]] WallTime estimate_lifetime_start() const;
+  void certify_deadline(WallTime deadline);
 
   [[nodiscard]] WritePosition get_write_position() const;
   // With `end`, only the writes before that position count.
@@ -321,7 +331,23 @@ class Transaction {
   friend class SourceReadScope;
   friend class StatementFrame;
 
-  std::unique_ptr<State> state_;
+  // In direct mode there is no State, so whatever uses it throws DirectModeExceeded.
+  struct StatePointer {
+    [[nodiscard]] State* get() const {
+      if (direct != nullptr) [[unlikely]] {
+        throw_exceeded();
+      }
+      return state.get();
+    }
+    State* operator->() const { return get(); }
+    State& operator*() const { return *get(); }
+    [[noreturn]] void throw_exceeded() const;
+
+    std::unique_ptr<State> state;
+    DirectWorkspace* direct = nullptr;
+  };
+
+  StatePointer state_;
 };
 
 }  // namespace quorate

@@ -88,6 +88,8 @@ class TransactionManager {
   [[nodiscard]] std::vector<KeyConflictCount> get_most_conflicting_keys() const;
 
  private:
+  friend class DirectWorkspace;
+
   std::unique_ptr<TransactionServices> services_;
   // Shared with the channel's handler, which may outlive the manager.
   std::shared_ptr<ReplayWorker> replay_worker_;

@@ -268,13 +268,15 @@ struct Cursor::State : Cursor::Position {
 
   // Null once the transaction is destroyed.
   Transaction::State* transaction = nullptr;
+  // Replaces `transaction` and `read_set` in direct mode, and outlives the cursor.
+  DirectWorkspace* direct = nullptr;
   // That of `rows`.
   std::shared_ptr<const Snapshot> snapshot;
   std::unique_ptr<RowIterator> rows;
   ScanDirection direction = ScanDirection::forward;
   // The transaction's set that records the passed range, or null.
   ReadSet* read_set = nullptr;
-  // Empty without a read_set.
+  // Empty unless the range is recorded.
   std::string begin;
   std::string end;
   // Otherwise the cursor itself pins the snapshot.

@@ -1,10 +1,16 @@
 """A PostgreSQL client at the level of single messages."""
 
+import base64
+import hashlib
+import hmac
+import secrets
 import socket
+import ssl
 import struct
 from collections.abc import Sequence
 
 import psycopg
+from async_client import derive_client_key
 
 
 def make_message(message_type: str, body: bytes = b"") -> bytes:
@@ -97,6 +103,36 @@ class WireClient:
         client = cls(socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM))
         client._owner = connection
         return client
+
+    @classmethod
+    def open_encrypted(cls, connection_string: str) -> "WireClient":
+        """Logs in with TLS and SCRAM, as another host must. Verifies nothing about the server."""
+        fields = psycopg.conninfo.conninfo_to_dict(connection_string)
+        connection = socket.create_connection((fields["host"], int(fields["port"])))
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.sendall(make_message("", struct.pack("!hh", 1234, 5679)))
+        assert connection.recv(1) == b"S"
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        client = cls(context.wrap_socket(connection))
+        client.exchange(make_startup(user=fields["user"], database=fields["dbname"]), "R")
+        client._authenticate_password(fields["password"])
+        return client
+
+    def _authenticate_password(self, password: str) -> None:
+        first = f"n=,r={secrets.token_hex(12)}"
+        body = encode_string("SCRAM-SHA-256") + struct.pack("!i", len(first) + 3)
+        self.socket.sendall(make_message("p", body + f"n,,{first}".encode()))
+        (length,) = struct.unpack("!xi4x", self._file.read(9))
+        challenge = self._file.read(length - 8).decode()
+        nonce, salt, count = (field[2:] for field in challenge.split(","))
+        key = derive_client_key(password, salt, int(count))
+        final = f"c=biws,r={nonce}"
+        transcript = f"{first},{challenge},{final}".encode()
+        signature = hmac.digest(hashlib.sha256(key).digest(), transcript, "sha256")
+        proof = base64.b64encode(bytes(a ^ b for a, b in zip(key, signature, strict=True)))
+        replies = self.exchange(make_message("p", f"{final},p=".encode() + proof))
+        assert replies[-1][0] == "Z", replies
 
     def __enter__(self) -> "WireClient":
         return self

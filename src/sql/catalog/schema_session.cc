@@ -69,7 +69,7 @@ void SchemaSession::refresh_catalog() {
     return;
   }
   const std::optional<SequenceNumber> version = context_.transaction->get_catalog_version();
-  if (version && version == storage_version_ && replaced_catalogs_.empty()) {
+  if (has_catalog_version(version)) {
     return;
   }
   std::shared_ptr<const Catalog> catalog = service_.get_catalog(*context_.transaction);
@@ -99,7 +99,8 @@ void SchemaSession::record_read(std::string_view key) {
     if (context_.is_in_block && context_.catalog_edit_id == 0) {
       CatalogMerge(*context_.transaction).enable_merges(merger_);
     }
-  } else if (CatalogMerge(*context_.transaction).is_enabled() &&
+  } else if (!context_.transaction->is_direct() &&
+             CatalogMerge(*context_.transaction).is_enabled() &&
              key.starts_with(catalog_key_prefix) && !context_.requires_primary &&
              !context_.transaction->get_statement_effects().contains(Effect::write)) [[unlikely]] {
     // A query of the system catalogs also meets the temporary objects of other sessions.

@@ -102,6 +102,10 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // SqlError if one fails, after undoing the statement that started it.
   void finish_commit();
   void finish_rollback();
+  // Whether refresh_catalog() has nothing to load for a transaction with `version`.
+  [[nodiscard]] bool has_catalog_version(std::optional<SequenceNumber> version) const {
+    return version && version == storage_version_ && replaced_catalogs_.empty();
+  }
   // Call after the transaction has returned to `savepoint`, and after refresh_catalog().
   void finish_rollback_to(WritePosition savepoint);
 
@@ -151,6 +155,15 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // By counter_id, for each sequence that the transaction has used: the count of setval calls that
   // its values must reflect.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> sequence_reset_counts;
+  // What nextval() has returned in direct mode. A repetition of that work in the same transaction
+  // gets these values again, so it leaves no gap.
+  struct SequenceDraw {
+    std::uint64_t catalog_version = 0;
+    Oid sequence_oid = 0;
+    std::uint64_t reset_count = 0;
+    std::int64_t value = 0;
+  };
+  std::vector<SequenceDraw> direct_draws;
   // By OID, a random ID for each enum that the transaction has created. A rollback frees the OID,
   // and moves the ID to rolled_back_enum_ids.
   std::map<Oid, std::uint64_t> uncommitted_enum_ids;

@@ -41,7 +41,7 @@ LongWriteScope::LongWriteScope(PlanInstance& instance)
   WriteTargets& targets = context.write_targets;
   targets.has_temporary_table |= instance.write_targets.has_temporary_table;
   targets.has_permanent_table |= instance.write_targets.has_permanent_table;
-  if (context.routine_depth != 0 || transaction.is_replay()) {
+  if (context.routine_depth != 0 || transaction.is_replay() || transaction.is_direct()) {
     return;
   }
   const bool is_read_committed = SourceReadScope::is_permitted(transaction) &&

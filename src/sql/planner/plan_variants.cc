@@ -6,6 +6,7 @@
 
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_body.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -52,6 +53,7 @@ std::shared_ptr<const Plan> PlanVariants::find_or_create_plan(std::span<const Va
       return plan;
     }
   }
+  context.transaction->reject_direct_mode();
   PlanList plans = {create_plan(*parse_statements(text_).at(0).node, context,
                                 {.parameter_type_hints = parameter_type_hints_,
                                  .source_text = text_,

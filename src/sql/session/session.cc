@@ -169,8 +169,7 @@ bool Session::begin_message() {
 }
 
 bool Session::can_restart() const {
-  return choose_recovery(RetryReason::conflict, state_->get_retry_state()) ==
-         Recovery::retry_transaction;
+  return state_->can_restart();
 }
 
 void Session::discard_restart_point() {
@@ -363,7 +362,7 @@ void Session::commit_implicit_transaction() {
     // The portal ends with the transaction. Its memory will be out of the cache after the wait.
     session.portals.close_portal("");
     session.replay_log.prefetch_entries();
-    commit_transaction(session);
+    commit_transaction(session, /*ends_request=*/true);
   }
 }
 

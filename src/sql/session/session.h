@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/executor.h"
 #include "sql/session/client_channel.h"
 #include "sql/session/credentials.h"
 #include "sql/session/engine/engine.h"
@@ -119,6 +120,14 @@ class Session {
   // Sync: commits the implicit transaction.
   void commit_implicit_transaction();
 
+  // From now on, a Sync or Query may return with has_detached_commit(), before its commit. The
+  // caller then submits that, and ends its fiber without suspending it. In a fiber that
+  // `continuation` starts, finish_detached_commit() completes the message, and throws as it would.
+  void allow_detached_commits();
+  [[nodiscard]] bool has_detached_commit() const;
+  void submit_detached_commit(Task continuation);
+  void finish_detached_commit(bool ends_query);
+
   // See SessionTransaction. Call the first for every SqlError of the methods above, and the second
   // before a Flush.
   void confirm_error(const SqlError& error);
@@ -149,6 +158,8 @@ class Session {
   [[nodiscard]] CancellationKey get_cancellation_key() const;
 
  private:
+  friend class CompiledRequest;
+
   std::unique_ptr<State> state_;
   // Only for prefetch_state(). The table of prepared statements may have moved.
   const void* record_ = nullptr;

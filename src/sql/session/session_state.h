@@ -23,6 +23,7 @@
 #include "sql/session/session_transaction.h"
 #include "sql/session/statements/statement_environment.h"
 #include "sql/session/subtransaction.h"
+#include "transaction/commit/detached_commit.h"
 
 namespace quorate::sql {
 
@@ -49,6 +50,10 @@ struct Session::State {
   void record_effect(Effect effect);
   // Omits the running statement.
   [[nodiscard]] RetryState get_retry_state() const;
+  // See Session.
+  [[nodiscard]] bool can_restart() const {
+    return choose_recovery(RetryReason::conflict, get_retry_state()) == Recovery::retry_transaction;
+  }
   // Whether statements share a transaction on purpose: in a block, or in one Query message.
   [[nodiscard]] bool is_in_statement_group() const {
     return transaction.is_in_block() || has_multiple_statements;
@@ -59,6 +64,7 @@ struct Session::State {
   StatementMonitor monitor;
   SessionReplayer replayer{*this};
   SessionTransaction transaction;
+  DetachedCommit detached_commit;
   SavepointStack savepoints{*this};
   PortalSet portals;
   RoutineSnapshots routine_snapshots{*this};
@@ -80,6 +86,7 @@ struct Session::State {
   // Of the latest transaction. They outlast its rollback, which may precede a retry.
   EffectSet effects;
   bool has_multiple_statements = false;
+  bool allows_detached_commits = false;
   // The transaction has executed the unnamed statement with its unconfirmed types.
   bool has_run_unnamed_write = false;
   // The statements that the latest transaction has started.

@@ -192,6 +192,14 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   attach_attempt(request);
 }
 
+void SessionTransaction::attach_direct_transaction(Transaction& transaction) {
+  StatementContext& context = environment_.get_context();
+  context.is_read_only = is_read_only();
+  context.is_in_block = context.is_snapshot_current = context.needs_read_validation = false;
+  context.is_retried_search = context.certifies_skipping_search = false;
+  environment_.attach_transaction(transaction);
+}
+
 void SessionTransaction::replace_attempt(const std::shared_ptr<const Snapshot>& snapshot) {
   discard_attempt();
   const ScopedAssignment imported(imported_snapshot_, snapshot ? &snapshot : nullptr);
@@ -339,7 +347,7 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   }
   CommitResult result = attempt_->commit(options);
   record_attempt_snapshot();
-  last_sequence_number_ = std::max(last_sequence_number_, result.sequence_number);
+  record_commit(result.sequence_number);
   if (has_write_statement_) {
     searches_ = lost_searches_ = {};
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <exception>
 #include <memory>
@@ -61,6 +62,14 @@ class SessionTransaction {
   void follow_separate_commit() { follows_separate_commit_ = true; }
   // Begins the attempt if there is none, and prepares the environment for a statement.
   void open_attempt(SnapshotRequest request);
+  // Whether the next transaction may take the latest snapshot as it is, and commit without a claim.
+  [[nodiscard]] bool can_begin_directly() const {
+    const Settings& settings = environment_.get_settings();
+    return !is_active_ && !settings.is_linearizable && settings.min_position == 0 &&
+           !unconfirmed_login_ && locks_.is_idle();
+  }
+  // As open_attempt(), for a transaction in direct mode, which does not become the attempt.
+  void attach_direct_transaction(Transaction& transaction);
   // Begins a new attempt on `snapshot`, or on a linearizable one if that is null.
   void replace_attempt(const std::shared_ptr<const Snapshot>& snapshot);
   // Refreshes the existing attempt's snapshot if that is due, and loads its catalog.
@@ -84,6 +93,10 @@ class SessionTransaction {
   // Certifies and commits the writes, after the deferred checks. The attempt is gone afterwards,
   // also after an exception. Returns CommitResult::replay_result.
   std::optional<std::string> commit_attempt(const CommitOptions& options);
+  // For a commit or a snapshot that is not the attempt's.
+  void record_commit(SequenceNumber sequence_number) {
+    last_sequence_number_ = std::max(last_sequence_number_, sequence_number);
+  }
   // Drops the snapshot and the writes.
   void discard_attempt();
   // As discard_attempt(), but every later use of the transaction's data throws `error`, even after

@@ -4,6 +4,7 @@
 #include "sql/ddl/transient_routines.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/audit/audit_events.h"
+#include "sql/session/compiled/detached_commits.h"
 #include "sql/session/notifications/session_listener.h"
 #include "sql/session/portals/cursor_commands.h"
 #include "sql/session/prepared/statement_types.h"
@@ -28,6 +29,7 @@ void finish_transaction(SessionState& session, bool is_committed) {
     session.transaction.record_separate_commits();
   }
   session.audit_event_keys.clear();
+  session.environment.get_schema().direct_draws.clear();
   // The rollback of an implicit transaction may precede its rerun.
   if (is_committed || session.transaction.is_in_block()) {
     release_described_catalog(session);
@@ -134,7 +136,7 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
 
 }  // namespace
 
-void commit_transaction(SessionState& session) {
+void commit_transaction(SessionState& session, bool ends_request) {
   try {
     if (Transaction* attempt = session.transaction.find_attempt();
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
@@ -164,14 +166,24 @@ void commit_transaction(SessionState& session) {
     uncertify_report_source(session);
     const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
                                         find_routine_lock_timeout(session));
-    if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
-            {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {
+    CommitOptions options{prepare_commit(session), &session.replay_log,
+                          session.monitor.get_remaining_time()};
+    if (ends_request && can_detach_commit(session, options.replay_policy)) {
+      options.detached_commit = &session.detached_commit;
+    }
+    if (const auto replay_result = session.transaction.commit_attempt(options)) {
       session.replay_log.replace_output(*replay_result);
     }
   } catch (...) {
     roll_back_transaction(session);
     throw;
   }
+  if (!session.detached_commit.is_pending()) {
+    finish_committed_transaction(session);
+  }
+}
+
+void finish_committed_transaction(SessionState& session) {
   session.restart_point.discard_point();
   finish_transaction(session, true);
   session.environment.get_schema().finish_commit();

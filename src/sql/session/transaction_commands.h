@@ -8,8 +8,10 @@ struct PgQuery__TransactionStmt;
 
 namespace quorate::sql {
 
-// Ends the transaction, also if it throws.
-void commit_transaction(SessionState& session);
+// Ends the transaction, also if it throws. With `ends_request`, it may instead leave
+// session.detached_commit pending, whose success finish_committed_transaction() follows.
+void commit_transaction(SessionState& session, bool ends_request = false);
+void finish_committed_transaction(SessionState& session);
 void roll_back_transaction(SessionState& session);
 
 // Throws 25P01 outside a transaction block.

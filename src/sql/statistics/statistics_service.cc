@@ -85,6 +85,7 @@ std::shared_ptr<const CachedStatistics> StatisticsService::get_statistics(const 
   const std::uint64_t table_size = estimate_table_size(table, context);
   StatisticsPointer statistics = find_statistics(table);
   if (is_outdated(statistics.get(), table_size, current_time)) {
+    context.transaction->reject_direct_mode();
     // A transaction's own writes distort its sizes, and a forwarded one delays others.
     const bool can_sample = !context.transaction->has_writes() && !context.transaction->is_replay();
     if (can_sample && table_size <= max_tiny_table_size) {

@@ -9,6 +9,7 @@
 
 #include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -73,14 +74,7 @@ Registry& get_registry() {
   return owner.get();
 }
 
-}  // namespace
-
-AccessCounts& AccessCounts::operator+=(const AccessCounts& other) {
-  std::ranges::transform(values, other.values, values.begin(), std::plus());
-  return *this;
-}
-
-void count_access(const Catalog* catalog, Oid oid, AccessCounter counter, std::uint64_t count) {
+void add_to_counter(const Catalog* catalog, Oid oid, AccessCounter counter, std::uint64_t count) {
   thread_local ThreadCounters* counters = nullptr;
   if (counters == nullptr) [[unlikely]] {
     counters = acquire_thread_counters();
@@ -90,6 +84,38 @@ void count_access(const Catalog* catalog, Oid oid, AccessCounter counter, std::u
       entry != counters->counts.end() ? entry->second : counters->add_entry(catalog, oid);
   const std::atomic_ref value(counts.values[static_cast<std::size_t>(counter)]);
   value.store(value.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+AccessCounts& AccessCounts::operator+=(const AccessCounts& other) {
+  std::ranges::transform(values, other.values, values.begin(), std::plus());
+  return *this;
+}
+
+void count_access(const Catalog* catalog, Oid oid, AccessCounter counter, std::uint64_t count) {
+  if (const EvaluationContext* context = EvaluationScope::find_context();
+      context != nullptr && context->access_journal != nullptr) {
+    context->access_journal->add_access(oid, counter, count);
+  } else {
+    add_to_counter(catalog, oid, counter, count);
+  }
+}
+
+void AccessJournal::add_access(Oid oid, AccessCounter counter, std::uint64_t count) {
+  for (Access& access : accesses_) {
+    if (access.oid == oid && access.counter == counter) {
+      access.count += count;
+      return;
+    }
+  }
+  accesses_.push_back({oid, counter, count});
+}
+
+void AccessJournal::count_accesses(const Catalog* catalog) const {
+  for (const auto& [oid, counter, count] : accesses_) {
+    add_to_counter(catalog, oid, counter, count);
+  }
 }
 
 AccessCountMap collect_access_counts() {

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <map>
 
+#include <absl/container/inlined_vector.h>
+
 #include "sql/catalog/catalog.h"
 
 namespace quorate::sql {
@@ -57,6 +59,23 @@ using AccessCountMap = std::map<Oid, AccessCounts>;
 
 // Occasionally forgets the thread's objects that `catalog` has dropped, unless that is null.
 void count_access(const Catalog* catalog, Oid oid, AccessCounter counter, std::uint64_t count = 1);
+// The calls of count_access() for work that may be discarded without a trace.
+class AccessJournal {
+ public:
+  void add_access(Oid oid, AccessCounter counter, std::uint64_t count);
+  // Performs those calls.
+  void count_accesses(const Catalog* catalog) const;
+
+ private:
+  struct Access {
+    Oid oid;
+    AccessCounter counter;
+    std::uint64_t count;
+  };
+
+  absl::InlinedVector<Access, 16> accesses_;
+};
+
 // The sum over all threads. It may include dropped objects.
 [[nodiscard]] AccessCountMap collect_access_counts();
 // Returns `counts` as the role may see them. The counts of reads are zero if any table's policies

@@ -232,7 +232,10 @@ void ChangeCapture::record_description(StatementContext& context) const {
   }
   if (change_kinds_ != 0) {
     // Later rows of a batch need it too, whichever are replayed.
-    const BatchRowScope all_rows(context.transaction->get_trace(), no_batch_row);
+    std::optional<BatchRowScope> all_rows;
+    if (!context.transaction->is_direct()) {
+      all_rows.emplace(context.transaction->get_trace(), no_batch_row);
+    }
     context.transaction->append_log_record(LogRecordKind::change, description_record_);
   }
   if (next_ != nullptr) {

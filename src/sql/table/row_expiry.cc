@@ -4,7 +4,6 @@
 
 #include "replication/entry.h"
 #include "storage/expiry_history.h"
-#include "transaction/row_deadlines.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -39,8 +38,7 @@ WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
                                const StatementContext& context) {
   // Either may be too early. The later one never shortens a row's life.
   return compute_stored_deadline(
-      std::max(context.transaction->get_deadlines().estimate_lifetime_start(), local_time),
-      expiry.duration);
+      std::max(context.transaction->estimate_lifetime_start(), local_time), expiry.duration);
 }
 
 WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<const Value> row,
@@ -51,7 +49,7 @@ WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<
   if (!expiry->column) {
     const WallTime deadline =
         compute_deadline_from(context.evaluation->statement_time, *expiry, context);
-    context.transaction->get_deadlines().certify_deadline(deadline);
+    context.transaction->certify_deadline(deadline);
     return deadline;
   }
   const Value& start = row[*expiry->column];

@@ -28,6 +28,12 @@ bool can_be_referenced(const Index& index) {
                              [](const IndexKey& key) { return key.column.has_value(); });
 }
 
+void record_conflicting_key(Transaction& transaction, std::string_view key) {
+  if (!transaction.is_direct()) {
+    transaction.get_locks().record_conflicting_key(key);
+  }
+}
+
 // False for a conflict, a cancellation and a failure of the node, which end the statement.
 bool is_function_error(const SqlError& error) {
   const std::string sqlstate(format_sqlstate(error.sqlstate));
@@ -80,7 +86,9 @@ void throw_duplicate_key(const Relation& table, const Index& index, std::span<co
 RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
     : plan_(&plan),
       context_(&context),
-      dependencies_(context.transaction->get_locks().find_write_dependencies()) {
+      dependencies_(context.transaction->is_direct()
+                        ? nullptr
+                        : context.transaction->get_locks().find_write_dependencies()) {
   if (dependencies_ != nullptr) {
     declare_indexes();
   }
@@ -148,7 +156,7 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
 
   const bool has_primary_key = !plan_->row_id_column;
   if (has_primary_key && is_arbiter(clustered_index) && read_existing_row(row_key_)) {
-    transaction.get_locks().record_conflicting_key(row_key_);
+    record_conflicting_key(transaction, row_key_);
     return false;
   }
   // Of an index that is being built, and has the key.
@@ -168,7 +176,7 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
         throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
                         index.get_index().name);
       }
-      transaction.get_locks().record_conflicting_key(entry_key_);
+      record_conflicting_key(transaction, entry_key_);
       return false;
     }
   }
@@ -260,7 +268,10 @@ void RowWriter::retain_row(std::span<const Value> row) {
     dependencies_->add_unchanged_key(row_key_);
   }
   // At READ COMMITTED too, because a statement may leave that level before it takes locks.
-  context_->transaction->get_locks().record_unchanged_row(row_key_, LockMode::share_row_exclusive);
+  if (!context_->transaction->is_direct()) {
+    context_->transaction->get_locks().record_unchanged_row(row_key_,
+                                                            LockMode::share_row_exclusive);
+  }
 }
 
 bool RowWriter::is_modified_by_statement(std::span<const Value> row) {

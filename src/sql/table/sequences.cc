@@ -194,6 +194,29 @@ void require_writable(const StatementContext& context, std::string_view function
   require_assumed_role(context);
 }
 
+std::int64_t draw_value(SchemaSession& session, const Relation& sequence,
+                        std::uint64_t reset_count) {
+  StatementContext& context = session.get_context();
+  std::vector<SchemaSession::SequenceDraw>& draws = session.direct_draws;
+  const bool is_direct = context.transaction->is_direct();
+  if (const auto draw =
+          std::ranges::find(draws, sequence.oid, &SchemaSession::SequenceDraw::sequence_oid);
+      !is_direct && draw != draws.end()) {
+    const SchemaSession::SequenceDraw earlier = *draw;
+    draws.erase(draw);
+    if (earlier.reset_count == reset_count &&
+        earlier.catalog_version == context.catalog->get_version()) {
+      return earlier.value;
+    }
+  }
+  const std::int64_t value =
+      session.get_service().get_sequence_allocator().allocate_value(sequence, reset_count, context);
+  if (is_direct) {
+    draws.push_back({context.catalog->get_version(), sequence.oid, reset_count, value});
+  }
+  return value;
+}
+
 Value get_next_value(const FunctionCall& call) {
   auto& session = call.context.get_service<SchemaSession>();
   StatementContext& context = session.get_context();
@@ -213,8 +236,7 @@ Value get_next_value(const FunctionCall& call) {
     // The count may come from this transaction's setval, which does not read the key.
     context.transaction->certify_key(make_sequence_reset_key(*sequence.sequence));
   }
-  const std::int64_t value = session.get_service().get_sequence_allocator().allocate_value(
-      sequence, reset_count->second, context);
+  const std::int64_t value = draw_value(session, sequence, reset_count->second);
   call.context.variables.sequences.set_value(sequence.oid, value);
   call.context.variables.sequences.last_sequence_oid = sequence.oid;
   return Value::from_integer(value);

@@ -20,6 +20,7 @@
 
 namespace quorate::sql {
 
+class AccessJournal;
 class VolatileCallHandler;
 struct RoutineReference;
 struct TextEncoding;
@@ -113,6 +114,8 @@ class EvaluationContext {
   WallTime statement_time;
   const TypeCatalog* catalog = nullptr;
   SessionVariables variables;
+  // If set, count_access() within an EvaluationScope of this context only adds to it.
+  AccessJournal* access_journal = nullptr;
   // If set, it makes every call of a volatile function.
   VolatileCallHandler* volatile_call_handler = nullptr;
   // Optional. Long-running functions call it periodically; it may suspend the fiber or throw.

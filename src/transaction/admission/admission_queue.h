@@ -43,9 +43,10 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // Waits until a write-set of `byte_count` bytes may be submitted. Keep the permit until the
   // outcome. Throws the error of an interrupted `client`, which may be null.
   [[nodiscard]] AdmissionPermit acquire_permit(std::size_t byte_count, TransactionClient* client) {
-    return byte_count < bulk_threshold_.load(std::memory_order_relaxed)
-               ? nullptr
-               : acquire_bulk_permit(byte_count, client);
+    return is_bulk_size(byte_count) ? acquire_bulk_permit(byte_count, client) : nullptr;
+  }
+  [[nodiscard]] bool is_bulk_size(std::size_t byte_count) const {
+    return byte_count >= bulk_threshold_.load(std::memory_order_relaxed);
   }
   // The same for a part of a large transaction or one with many keys, however small it is.
   [[nodiscard]] AdmissionPermit acquire_bulk_permit(std::size_t byte_count,

@@ -37,6 +37,10 @@ class SessionLocks {
     advisory_locks_.clear();
   }
   [[nodiscard]] bool has_advisory_locks() const { return !advisory_locks_.empty(); }
+  // Whether the next transaction has neither a lock to claim nor earlier losses to continue.
+  [[nodiscard]] bool is_idle() const {
+    return advisory_locks_.empty() && !history_ && !write_turn_ && blocked_commit_count_ == 0;
+  }
   // Whether an explicit lock has been released since the last call, other than by a commit. Other
   // nodes find it free once a barrier has been applied.
   [[nodiscard]] bool take_unconfirmed_release() {

@@ -155,6 +155,9 @@ EngineStatistics Engine::get_statistics() const {
     statistics.slow_statement_count += shard->slow_statement_count;
     statistics.local_rerun_count += shard->local_rerun_count;
     statistics.statement_retry_count += shard->statement_retry_count;
+    statistics.compiled_request_count += shard->compiled_request_count;
+    statistics.abandoned_request_count += shard->abandoned_request_count;
+    statistics.detached_commit_count += shard->detached_commit_count;
     statistics.plan_cache_miss_count += shard->plan_cache_miss_count;
   }
   return statistics;

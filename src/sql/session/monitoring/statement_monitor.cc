@@ -22,8 +22,16 @@ constexpr std::uint32_t max_slow_log_lines_per_second = 10;
 StatementMonitor::StatementMonitor(StatementEnvironment& environment)
     : environment_(environment), memory_(environment.get_engine().memory) {
   environment.get_evaluation().check_interrupts = [this] {
+    if (unpublished_statement != nullptr) [[unlikely]] {
+      publish_statement(*std::exchange(unpublished_statement, nullptr),
+                        environment_.get_evaluation().statement_time);
+    }
     check_time_slice();
     throw_if_interrupted();
+    if (std::exchange(remaining_check_count, std::max(remaining_check_count - 1, 0)) == 1)
+        [[unlikely]] {
+      environment_.get_context().transaction->reject_direct_mode();
+    }
     if (const StatementContext& context = environment_.get_context();
         context.transaction != nullptr && context.requires_primary) {
       context.transaction->check_primary();
@@ -101,13 +109,45 @@ void StatementMonitor::record_statement(const StatementPointer& statement) {
   if (!is_restarting_) {
     running_statement_ = statement;
   }
-  const EvaluationContext& evaluation = environment_.get_evaluation();
+  publish_statement(*statement, environment_.get_evaluation().statement_time);
+}
+
+void StatementMonitor::publish_statement(const CompiledStatement& statement, WallTime start_time) {
   const std::lock_guard lock(record_->mutex);
   SessionActivity& activity = record_->activity;
   activity.is_running = activity.holds_snapshot = true;
-  activity.statement_text = statement->get_display_text();
-  activity.statement_time = activity.state_change_time = evaluation.statement_time;
-  activity.transaction_time = evaluation.transaction_time;
+  activity.statement_text = statement.get_display_text();
+  activity.statement_time = activity.state_change_time = start_time;
+  activity.transaction_time = environment_.get_evaluation().transaction_time;
+}
+
+void StatementMonitor::record_statements(std::span<const CompletedStatement> statements) {
+  for (const auto& [statement, duration, row_count] : statements) {
+    environment_.get_shard().statement_statistics.record_call(environment_.get_context(),
+                                                              *statement, duration, row_count);
+  }
+  request_statement_count_ += statements.size();
+  if (!statements.empty()) {
+    publish_statement(*statements.back().statement,
+                      environment_.get_evaluation().statement_time - statements.back().duration);
+  }
+}
+
+Duration StatementMonitor::begin_next_work() {
+  start_timeout();
+  const Duration duration =
+      timeout_start_time_ - std::exchange(work_start_time_, timeout_start_time_);
+  request_duration_ += duration;
+  environment_.get_evaluation().statement_time += duration;
+  return duration;
+}
+
+void StatementMonitor::wait_for_disk(absl::FunctionRef<void()> wait) {
+  if (unpublished_statement != nullptr) {
+    publish_statement(*std::exchange(unpublished_statement, nullptr),
+                      environment_.get_evaluation().statement_time);
+  }
+  disk_wait_handler_(wait);
 }
 
 void StatementMonitor::record_completion(std::string_view command_tag) {
@@ -125,6 +165,21 @@ void StatementMonitor::end_work() {
   if (!is_restarting_ && std::exchange(is_working_, false)) {
     request_duration_ += SystemClock().get_monotonic_time() - work_start_time_;
   }
+}
+
+void StatementMonitor::begin_detached_wait() {
+  record_->wait_event.store(WaitEvent::commit, std::memory_order_relaxed);
+  memory_.finish_fiber();
+}
+
+void StatementMonitor::end_detached_wait() {
+  record_->wait_event.store(WaitEvent::none, std::memory_order_relaxed);
+  set_wait_event_destination(&record_->wait_event);
+}
+
+Duration StatementMonitor::get_request_duration() const {
+  return request_duration_ +
+         (is_working_ ? SystemClock().get_monotonic_time() - work_start_time_ : Duration::zero());
 }
 
 void StatementMonitor::record_error(const SqlError& error) {

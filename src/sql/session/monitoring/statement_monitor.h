@@ -4,12 +4,19 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "sql/session/monitoring/session_registry.h"
 #include "sql/session/statements/statement_environment.h"
 #include "transaction/transaction_client.h"
 
 namespace quorate::sql {
+
+struct CompletedStatement {
+  const CompiledStatement* statement = nullptr;
+  Duration duration{};
+  std::uint64_t row_count = 0;
+};
 
 // Times a session's statements: it enforces cancellation and statement_timeout, publishes the
 // session's activity and writes the slow-query log. A request runs from the first message after a
@@ -31,6 +38,11 @@ class StatementMonitor final : public TransactionClient {
   void record_statement(const StatementPointer& statement);
   // Adds the recorded statement to pg_stat_statements.
   void record_completion(std::string_view command_tag);
+  // As both for each of `statements`, which have run without them.
+  void record_statements(std::span<const CompletedStatement> statements);
+  // As end_work() and begin_work(). Returns the duration of the work that ends.
+  Duration begin_next_work();
+  [[nodiscard]] MonotonicTime get_work_start_time() const { return work_start_time_; }
   // Adds the time since begin_work() to the request's.
   void end_work();
   // Between these, the statements that run again count as part of the work that met the conflict.
@@ -41,6 +53,9 @@ class StatementMonitor final : public TransactionClient {
   }
   // The session waits for its client, so a cancellation from now on has no target.
   void begin_idle_period() { is_in_request_ = false; }
+  // The request's fiber ends while its commit waits, and another one continues it.
+  void begin_detached_wait();
+  void end_detached_wait();
   void end_restart() { is_restarting_ = false; }
   void record_error(const SqlError& error);
   // Call when the request has only waits left. If an interruption has failed it, that ends them
@@ -59,9 +74,11 @@ class StatementMonitor final : public TransactionClient {
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
   void handle_advisory_lock_loss() override;
-  void wait_for_disk(absl::FunctionRef<void()> wait) override { disk_wait_handler_(wait); }
+  void wait_for_disk(absl::FunctionRef<void()> wait) override;
   void set_disk_wait_handler(DiskWaitHandler handler) { disk_wait_handler_ = std::move(handler); }
   void abandon_work(Duration grace_period);
+  // The time of the request's work so far.
+  [[nodiscard]] Duration get_request_duration() const;
   // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;
   [[nodiscard]] SessionRecord& get_record() const { return *record_; }
@@ -69,8 +86,13 @@ class StatementMonitor final : public TransactionClient {
 
   // Replaces the setting lock_timeout.
   std::optional<Duration> lock_timeout_override;
+  // In direct mode: the interrupt checks until DirectModeExceeded, and the running statement, which
+  // the session's activity shows only if it waits. Otherwise zero and null.
+  int remaining_check_count = 0;
+  const CompiledStatement* unpublished_statement = nullptr;
 
  private:
+  void publish_statement(const CompiledStatement& statement, WallTime start_time);
   void start_timeout();
   void audit_statement(const CompiledStatement& statement);
   void log_slow_request(std::string_view statement_text);

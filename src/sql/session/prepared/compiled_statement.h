@@ -71,6 +71,8 @@ struct CompiledStatement {
   bool calls_writing_routine = false;
   // CREATE TABLE AS or SELECT INTO with a parameter. The plan of its query only gives the types.
   bool is_parameterized_utility = false;
+  // See is_compilable_plan().
+  bool is_compilable = false;
   // Its text contains a role statement and the word PASSWORD.
   bool has_nested_password = false;
   // Empty for a planned query: the tree is far larger than the text.

@@ -49,6 +49,12 @@ void apply_forced_retry(Settings& settings, std::string_view value) {
       std::ranges::count(forced_retries.substr(0, forced_retries.find(value)), '|'));
 }
 
+void apply_request_compilation(Settings& settings, std::string_view value) {
+  settings.request_compilation = value == "off"  ? RequestCompilation::off
+                                 : value == "on" ? RequestCompilation::on
+                                                 : RequestCompilation::force;
+}
+
 void apply_message_level(Settings& settings, std::string_view value) {
   settings.sends_warnings = value != "error";
   settings.sends_notices = value != "error" && value != "warning";
@@ -198,6 +204,12 @@ std::vector<SettingDefinition> list_effective_settings() {
       set_choices(forced_retries, {"quorate.force_retry", "off", enumeration, superuser,
                                    "For tests: repeats or validates all work that permits it.",
                                    apply_forced_retry}),
+      set_min_cluster_version(
+          ClusterVersion::v6,
+          set_choices("off|on|force",
+                      {"quorate.request_compilation", "on", enumeration, user,
+                       "For tests: selects the fast path of short implicit transactions.",
+                       apply_request_compilation})),
       {"quorate.replay_transactions", "off", boolean, user,
        "Runs a conflicting block again, and commits it if the client's results are unchanged.",
        apply_boolean<&Settings::replays_transactions>},

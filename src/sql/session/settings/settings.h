@@ -30,6 +30,9 @@ enum class ForcedRetry : std::uint8_t {
   rows
 };
 
+// quorate.request_compilation. With `force`, the duration of a request does not matter.
+enum class RequestCompilation : std::uint8_t { off, on, force };
+
 // One session's configuration. Sessions share it as const, and copy it to change it.
 struct Settings {
   // Canonical text by lower-case name, for the settings that were assigned. The other fields,
@@ -69,6 +72,8 @@ struct Settings {
   // For tests, which compare a session's results with and without it. It only costs time. See
   // journal/statement-frames.md.
   ForcedRetry forced_retry = ForcedRetry::off;
+  // For tests and measurements. See journal/compiled-requests.md.
+  RequestCompilation request_compilation = RequestCompilation::on;
   // session_replication_role.
   bool is_replica = false;
   bool allows_row_security = true;

@@ -193,7 +193,7 @@ void run_simple_query(SessionState& session, std::string_view text) {
     return;
   }
   try {
-    commit_transaction(session);
+    commit_transaction(session, /*ends_request=*/true);
   } catch (...) {
     // As in PostgreSQL, the error takes the place of the last statement's CommandComplete.
     session.retract_command_complete();

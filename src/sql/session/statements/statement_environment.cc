@@ -11,6 +11,7 @@
 #include "sql/planner/plan_body.h"
 #include "sql/routines/write_classification.h"
 #include "sql/schema_change/change_supervisor.h"
+#include "sql/session/compiled/compilable_plans.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/scoped_assignment.h"
 #include "transaction/transaction.h"
@@ -307,6 +308,8 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   statement->calls_writing_routine = statement->plan->body->calls_routine &&
                                      !statement->is_writing &&
                                      may_write_transitively(get_query_node(*parsed.node), context_);
+  statement->is_compilable =
+      source.kind == StatementKind::query && is_compilable_plan(*statement->plan);
   statement->catalog_version = catalog_version_;
   statement->search_path_key = search_path_key_;
   for (const Type type : statement->plan->parameter_types) {
