@@ -44,9 +44,6 @@ still at 50 to 130 ms, and once 230.
 
 ## The timeout of a new process
 
-**The change in this section is not in the product yet.** The cluster tests start new processes on busy machines, and so rely on the long initial timeout.
-It needs repeated runs of the whole suite and independent testing first. The figures are from the prototype in commit 301e6166.
-
 Two seconds after a rolling restart of five nodes on loopback, a commit waited 402 to 414 ms for a killed sequencer's successor, and the survivors' timeouts were
 375 to 415 ms (four runs). There are two causes:
 
@@ -59,7 +56,7 @@ from about 470 overlapping starts per priority. At normal priority, no rule rais
 
 | Rule | False alarms in the first 25 s | Median timeout after 3 s, ms |
 |---|---|---|
-| Start at 500 ms, as today | 75 | 385 |
+| Start at 500 ms, as before | 75 | 385 |
 | Start at 65 ms | 163 | 65 |
 | The start has a half-life of 1 s | 149 | 65 |
 | Drop the start after 1 s | 155 | 65 |
@@ -80,7 +77,10 @@ The design, in `SilenceDetector`:
 
 With it, the same four restarts gave 74 to 78 ms.
 
-The long initial timeout also hides a fourth [slow sync](#slow-syncs) from the simulator's `slow-failover`; by reading, older processes have that sync today. With the prototype, and
+To look for false elections, new clusters of three nodes ran 1,000 writes a second for their first 15 s, beside compilers on 32 cores, the old and the new program at the same time.
+Neither had one: in 15 starts each at a load average of 42 to 58, and in 12 each at nice 19 and a load average of about 100.
+
+The long initial timeout also hid a fourth [slow sync](#slow-syncs) from the simulator's `slow-failover`; by reading, older processes had that sync too. With the shorter timeout, and
 `detection_duration` lowered from 290 to 60 ms, 10 of 100 seeds failed. After a prompt election, the opening entry still lists the lost sequencer. Its removal follows as an entry
 of its own, and the first batch waits behind that sync. The fix is that the `order_view_change` which `Sequencer` calls before it has an orderer keeps unreachable members, so that the first flush removes them.
 With both changes, 300 seeds of that scenario passed, as did 10,000 general seeds and the searches for the planted bugs.

@@ -200,12 +200,13 @@ void GroupMember::order_batch(std::uint32_t entry_count, WallTime timestamp,
             payload));
 }
 
-void GroupMember::order_view_change() {
+void GroupMember::order_view_change(bool keeps_unreachable_members) {
   if (!std::exchange(is_view_check_due_, false)) {
     return;
   }
   update_own_status();
-  if (const std::optional<Batch> view_entry = membership_.take_view_change()) {
+  if (const std::optional<Batch> view_entry =
+          membership_.take_view_change(keeps_unreachable_members)) {
     append_and_broadcast(*view_entry);
   }
 }

@@ -93,7 +93,7 @@ class GroupMember {
   void order_batch(std::uint32_t entry_count, WallTime timestamp, std::string_view payload,
                    Duration expiry_lag = {});
   // Orders a view entry if members, incarnations or the configuration have changed.
-  void order_view_change();
+  void order_view_change(bool keeps_unreachable_members = false);
   // Accepts a change for the next order_view_change(). See View::mutations.
   absl::Status propose_configuration(const std::vector<NodeDescriptor>& nodes,
                                      std::string mutations = {});

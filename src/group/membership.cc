@@ -122,12 +122,12 @@ absl::StatusOr<View> Membership::validate_proposal(const std::vector<NodeDescrip
 
 Batch Membership::make_opening_entry(View view) const {
   view.mutations.clear();
-  update_view_nodes(view);
+  update_view_nodes(view, /*keeps_unreachable_members=*/false);
   raise_cluster_version(view);
   return encode_next_view(std::move(view));
 }
 
-std::optional<Batch> Membership::take_view_change() {
+std::optional<Batch> Membership::take_view_change(bool keeps_unreachable_members) {
   View view = context_.get_latest_view();
   view.reason.clear();
   view.mutations.clear();
@@ -149,12 +149,12 @@ std::optional<Batch> Membership::take_view_change() {
     view.configuration_sequence_number = context_.get_last_position().sequence_number + 1;
     view.reason = "configuration change completed";
   }
-  update_view_nodes(view);
+  update_view_nodes(view, keeps_unreachable_members);
   raise_cluster_version(view);
   return view.reason.empty() ? std::nullopt : std::optional(encode_next_view(std::move(view)));
 }
 
-void Membership::update_view_nodes(View& view) const {
+void Membership::update_view_nodes(View& view, bool keeps_unreachable_members) const {
   const Epoch epoch = context_.get_promised_epoch();
   const SequenceNumber last_sequence_number = context_.get_last_position().sequence_number;
   const SequenceNumber stable_sequence_number =
@@ -166,7 +166,7 @@ void Membership::update_view_nodes(View& view) const {
     const auto is_within_lag = [&](std::uint64_t entry_count) {
       return status->last_position.sequence_number + entry_count >= last_sequence_number;
     };
-    if (node.member_boot) {
+    if (node.member_boot && (observation || !keeps_unreachable_members)) {
       const std::string_view departure = !observation                            ? "is unreachable"
                                          : observation->boot != node.member_boot ? "restarted"
                                          : status->incarnation != node.incarnation

@@ -43,7 +43,7 @@ class Membership {
   [[nodiscard]] Batch make_opening_entry(View view) const;
   // Returns the view entry that continues the log, if members, incarnations, the configuration or
   // the cluster version have changed.
-  [[nodiscard]] std::optional<Batch> take_view_change();
+  [[nodiscard]] std::optional<Batch> take_view_change(bool keeps_unreachable_members);
 
  private:
   struct Stream {
@@ -59,7 +59,7 @@ class Membership {
   };
 
   [[nodiscard]] bool update_stream_pause(NodeId node, SequenceNumber held_sequence_number);
-  void update_view_nodes(View& view) const;
+  void update_view_nodes(View& view, bool keeps_unreachable_members) const;
   void raise_cluster_version(View& view) const;
   [[nodiscard]] Batch encode_next_view(View view) const;
 

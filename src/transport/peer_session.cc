@@ -71,8 +71,9 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
     discard_time_ = now + unreachable_timeout;
   }
   last_contact_time_ = now;
-  silence_detector_.record_packet(arrival_time);
-  if (header.session_id != inbound_.feedback.session_id) {
+  const bool is_new_session = header.session_id != inbound_.feedback.session_id;
+  silence_detector_.record_packet(arrival_time, is_new_session);
+  if (is_new_session) {
     inbound_ = {.feedback = {.session_id = header.session_id}};
     restart_path(now);
   }

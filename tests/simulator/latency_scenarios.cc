@@ -169,8 +169,8 @@ SimulationResult run_slow_part_scenario(std::uint64_t seed, const SimulationOpti
 SimulationResult run_slow_failover_scenario(std::uint64_t seed, const SimulationOptions& options) {
   // The promise, the epoch's opening entry and the commit itself.
   constexpr std::int64_t max_serial_sync_count = 3;
-  // The silence timeout of processes that have run for 5 to 6 s is at least this.
-  constexpr Duration detection_duration = 290ms;
+  // Just below SilenceDetector::min_timeout.
+  constexpr Duration detection_duration = 60ms;
   MeasuredCluster cluster(seed, select_node_count(seed), small_entry_size, options);
   Scheduler& scheduler = cluster.get_scheduler();
   Random& random = scheduler.get_random();

@@ -79,7 +79,8 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
                  group.get_log().get_last_position());
   if (!orderer_) {
     if (applied_state.position < opening_position_ || !has_read_opening_state()) {
-      group.order_view_change();
+      // The lost sequencer's removal shares the first batch's sync, instead of delaying it by one.
+      group.order_view_change(/*keeps_unreachable_members=*/true);
       return std::nullopt;
     }
     orderer_ = std::make_shared<EntryOrderer>(

@@ -334,6 +334,36 @@ TEST(SilenceTest, FalseAlarmLengthensTheTimeoutForAWhileAndAnOutageDoesNot) {
   EXPECT_LE(measure_detection(scenario, 150ms).value(), 75ms);
 }
 
+TEST(SilenceTest, NewProcessOnPunctualHostsHasTheShortestTimeoutAfterOneSecond) {
+  EXPECT_EQ(measure_detection(*std::make_unique<Scenario>(), 400ms), std::nullopt);
+  Scenario scenario;
+  scenario.advance_time(1s);
+  EXPECT_LE(measure_detection(scenario, 3s).value(), 75ms);
+}
+
+TEST(SilenceTest, NewProcessOnLateHostsToleratesItsFirstLongPause) {
+  Scenario scenario;
+  scenario.set_max_wake_interval(45ms);
+  scenario.advance_time(3s);
+  EXPECT_EQ(measure_detection(scenario, 250ms), std::nullopt);
+}
+
+TEST(SilenceTest, QuickRestartOfThePeerIsNoPause) {
+  MonotonicTime time;
+  SilenceDetector detector(time);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (int step_index = 0; step_index < 100; ++step_index) {
+      constexpr int first_packet_index = 20;
+      time += 20ms;
+      if (step_index >= first_packet_index) {
+        detector.record_packet(time, /*is_new_session=*/step_index == first_packet_index);
+      }
+      detector.update(time);
+    }
+    EXPECT_EQ(detector.get_timeout(time), SilenceDetector::min_timeout);
+  }
+}
+
 TEST(SilenceTest, LateThreadsRaiseNoAlarm) {
   for (const Duration max_wake_interval : {10ms, 40ms, 100ms, 300ms}) {
     Scenario scenario;
