@@ -1,7 +1,9 @@
 #include "transaction/commit/fragment_pipeline.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "certification/write_set.h"
 #include "transaction/interruptible_wait.h"
 
 namespace quorate {
@@ -13,10 +15,19 @@ struct FragmentPipeline::PendingOutcome {
 
 void FragmentPipeline::submit_fragments(WriteSet write_set) {
   AdmissionPermit permit = admission_.acquire_bulk_permit(write_set.mutations.size(), client_);
+  // A new sequencer rejects snapshots from before its epoch. The caller's may be as old as a whole
+  // pipeline's admission, so under repeated changes no fragment would ever pass.
+  Decoder reads{std::string_view(write_set.read_set)};
+  ReadSetHeader header = decode_read_set_header(reads);
+  reads.require_end();
+  header.snapshot_sequence_number =
+      std::max(header.snapshot_sequence_number, SequenceNumber{last_entry_->load()});
+  write_set.read_set = begin_read_set(header);
   pending_.push_back(std::make_shared<PendingOutcome>());
   channel_.submit_write_set(
-      std::move(write_set),
-      [pending = pending_.back(), permit = std::move(permit)](Outcome outcome) mutable {
+      std::move(write_set), [pending = pending_.back(), last_entry = last_entry_,
+                             permit = std::move(permit)](Outcome outcome) mutable {
+        last_entry->store(std::max(last_entry->load(), outcome.sequence_number.value));
         permit->has_committed = outcome.kind == OutcomeKind::committed;
         permit.reset();
         pending->outcome = std::move(outcome);
