@@ -77,6 +77,12 @@ absl::StatusOr<std::string> ClusterClient::exchange_bytes(const std::string& nod
       connection->call(encode(admin_protocol_version, request), timeout);
   if (!response.ok()) {
     connection.reset();
+    // The decoder's error for an alternative of AdminRequest that a later release has added.
+    if (get_message(response.status()) ==
+        fmt::format("unknown variant index {}", request.index())) {
+      return name_node(absl::InvalidArgumentError(
+          "its release does not support this command; upgrade the node first"));
+    }
     return name_node(response.status());
   }
   return response;

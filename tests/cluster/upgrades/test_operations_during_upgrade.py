@@ -8,6 +8,7 @@ from node_operations import (
     get_sequencer_and_followers,
     read_log_tail,
     restart_until_synced,
+    run_command,
     signal_until_exit,
     start_node,
     wait_until_synced,
@@ -47,3 +48,12 @@ def test_vacuum_full_rewrites_table_without_primary_key(start_cluster):
     assert outcome.sqlstate == SUCCESS, outcome
     for node in (0, 1):
         assert read_linearizable(cluster, node, "SELECT * FROM t, empty_rows") == [(1,)]
+
+
+def test_command_that_the_previous_release_lacks_names_the_remedy(start_cluster):
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
+    name = cluster.nodes[0]["name"]
+    for command in (["sequencer", "move"], ["node", "drain"]):
+        result = run_command(cluster, *command, "--node", name, check=False)
+        assert result.returncode != 0
+        assert "does not support this command; upgrade the node first" in result.stderr
