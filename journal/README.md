@@ -27,6 +27,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The restart rule](restart-rule.md)
 - [Failover](failover.md)
 - [One estimate for routes and the sequencer](commit-latency-estimate.md)
+- [The sequencer's placement on hosts that pause](sequencer-placement.md)
 - [The commit pipeline](commit-pipeline.md)
 - [Applying before the local sync](apply-before-sync.md)
 - [Applying commits: RocksDB's memtable against our own table of recent versions](apply-path.md)

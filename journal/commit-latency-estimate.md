@@ -10,6 +10,8 @@ A cut was handled better than a slow link. At `6427075`, with five nodes in thre
 | Central returns with round trips of 200 ms | It got the role back, and the median rose from 40 to 210 ms | The distance was the lowest round trip of 5 to 10 minutes |
 | One link with a round trip of 800 ms | 59 view changes in 20 s | Any live direct link was preferred |
 
+The measurements and the estimate are still in use. [A later rule](sequencer-placement.md) replaced the thresholds for a handover.
+
 ## What is measured, and where
 
 | Option | Verdict |

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -16,6 +17,16 @@ namespace quorate {
 
 // Delays are filtered and published at this interval.
 inline constexpr Duration delay_interval = std::chrono::milliseconds(100);
+
+// The tail of the time for which an arrived packet waits for a processor: its p99 within a second.
+struct HostTail {
+  // Of the last second.
+  Duration recent{0};
+  // The highest that has occurred twice within 20 s.
+  Duration recurring{0};
+
+  void serialize(auto& archive) { archive(recent, recurring); }
+};
 
 // Of the route that a node currently uses to `peer`.
 struct RouteDelay {
@@ -34,6 +45,9 @@ struct NodeDelays {
   Duration sync_duration{0};
   // Without the routes that have not been measured.
   std::vector<RouteDelay> routes;
+  // Of this node and of the peers that announce theirs to it, which release 0.5.0 does not. Not
+  // serialized.
+  std::map<NodeId, HostTail> host_tails;
 
   [[nodiscard]] const RouteDelay* find_route(NodeId peer) const {
     const auto route = std::ranges::find(routes, peer, &RouteDelay::peer);
@@ -79,7 +93,7 @@ class RetryBackoff {
 // does not restart the wait, so that an intermittent fault is detected too.
 class GainCounter {
  public:
-  // An uninterrupted gain becomes lasting after `duration`.
+  // An uninterrupted gain becomes lasting after `duration`, which may differ between calls.
   void update(bool is_faster, Duration duration, MonotonicTime now) {
     // A starved process updates it less often, but one pause must not decide.
     const double step =
@@ -88,6 +102,8 @@ class GainCounter {
     progress_ = std::clamp(progress_ + (is_faster ? step : -step), 0.0, 1.0);
   }
   [[nodiscard]] bool is_lasting() const { return progress_ >= 1; }
+  // From 0 to 1.
+  [[nodiscard]] double get_progress() const { return progress_; }
 
  private:
   std::optional<MonotonicTime> update_time_;

@@ -31,13 +31,15 @@ Duration clamp_delay(Duration delay) {
 }
 
 // Nodes on one busy machine or disk differ at random, so all but the outliers count as equal.
-void remove_noise(std::vector<Duration>& delays) {
+// Returns their common value.
+Duration remove_noise(std::vector<Duration>& delays, Duration usual_delay) {
   std::vector<Duration> sorted = delays;
   std::ranges::sort(sorted);
   const Duration median = sorted[(sorted.size() - 1) / 2];
   for (Duration& delay : delays) {
-    delay = delay > 2 * median + min_outlier_delay ? delay : median;
+    delay = delay > 2 * std::max(median, usual_delay) + min_outlier_delay ? delay : median;
   }
+  return median;
 }
 
 // A congested link loses heartbeats too. That must not hide the quorum behind it.
@@ -73,12 +75,13 @@ class DelayModel {
     if (nodes_.empty()) {
       return;
     }
-    remove_noise(host_delays_);
-    remove_noise(sync_durations_);
+    const Duration usual_tail = read_host_tails(table.get_delays(table.get_own_node()).host_tails);
+    common_host_delay_ = remove_noise(host_delays_, usual_tail);
+    remove_noise(sync_durations_, Duration::zero());
     links_.assign(nodes_.size(), std::vector<Link>(nodes_.size()));
     read_round_trips(table);
     infer_round_trips();
-    read_queues();
+    read_queues(table.get_own_node());
   }
 
   [[nodiscard]] std::map<NodeId, CommitLatency> estimate_latencies() const {
@@ -93,16 +96,17 @@ class DelayModel {
           find_quorum_delay([&](std::size_t origin) { return latencies[sequencer][origin]; });
       estimates[nodes_[sequencer].entry->id] = {
           .of_quorum = latency,
-          .excess_sync_duration = sync_durations_[sequencer] - std::ranges::min(sync_durations_)};
+          .excess_sync_duration = sync_durations_[sequencer] - std::ranges::min(sync_durations_),
+          .is_host_slow = host_delays_[sequencer] > common_host_delay_};
       lowest_latency = std::min(lowest_latency, latency);
     }
     if (lowest_latency == infinite_delay) {
       return {};
     }
-    for (std::size_t sequencer = 0; sequencer < nodes_.size(); ++sequencer) {
+    for (std::size_t sequencer = 0; !has_queue_ && sequencer < nodes_.size(); ++sequencer) {
+      Duration& mean = estimates[nodes_[sequencer].entry->id].mean.emplace(0);
       for (const Duration latency : latencies[sequencer]) {
-        estimates[nodes_[sequencer].entry->id].mean +=
-            std::min(latency, 2 * lowest_latency + slow_origin_delay) / std::ssize(nodes_);
+        mean += std::min(latency, 2 * lowest_latency + slow_origin_delay) / std::ssize(nodes_);
       }
     }
     return estimates;
@@ -133,6 +137,22 @@ class DelayModel {
         }
       }
     }
+  }
+
+  // Raises host_delays_ to the recent tails, and returns the tail that every host has at times. A
+  // node of release 0.5.0 would appear to have no tail, so none counts beside one.
+  Duration read_host_tails(const std::map<NodeId, HostTail>& tails) {
+    if (!std::ranges::all_of(nodes_,
+                             [&](const Node& node) { return tails.contains(node.entry->id); })) {
+      return Duration::zero();
+    }
+    Duration common_tail = max_reported_delay;
+    for (std::size_t index = 0; index < nodes_.size(); ++index) {
+      const HostTail& tail = tails.at(nodes_[index].entry->id);
+      host_delays_[index] = std::max(host_delays_[index], clamp_delay(tail.recent));
+      common_tail = std::min(common_tail, tail.recurring);
+    }
+    return common_tail;
   }
 
   void read_round_trips(const NodeTable& table) {
@@ -179,19 +199,26 @@ class DelayModel {
     });
   }
 
-  // Only a route that carries the stream shows a queue. The opposite direction, and the routes from
-  // the rest of the source's site, are assumed to have no more capacity.
-  void read_queues() {
+  // Only a route that carries the stream shows a queue. The opposite direction, and the routes that
+  // the rest of the source's site or of this node's site would use, are assumed to have no more
+  // capacity.
+  void read_queues(NodeId own_node) {
     visit_pairs([&](std::size_t source, std::size_t destination) {
       const RouteDelay* route = find_route(source, destination);
-      for (std::size_t other = 0; route != nullptr && other < nodes_.size(); ++other) {
-        if (other == source ||
-            (is_same_site(other, source) && !is_same_site(source, destination))) {
-          Duration& delay = links_[other][destination].queue_delay;
-          delay = links_[destination][other].queue_delay =
+      if (route == nullptr || route->queue_delay <= Duration::zero()) {
+        return;
+      }
+      has_queue_ = true;
+      const bool crosses_sites = !is_same_site(source, destination);
+      const bool is_submission_route = crosses_sites && route->peer == own_node;
+      visit_pairs([&](std::size_t first, std::size_t second) {
+        if ((first == source || (crosses_sites && is_same_site(first, source))) &&
+            (second == destination || (is_submission_route && is_same_site(second, destination)))) {
+          Duration& delay = links_[first][second].queue_delay;
+          delay = links_[second][first].queue_delay =
               std::max(delay, clamp_delay(route->queue_delay));
         }
-      }
+      });
     });
   }
 
@@ -230,7 +257,9 @@ class DelayModel {
   const View& view_;
   std::vector<Node> nodes_;
   std::vector<Duration> host_delays_;
+  Duration common_host_delay_{0};
   std::vector<Duration> sync_durations_;
+  bool has_queue_ = false;
   std::vector<std::vector<Link>> links_;
 };
 

@@ -47,6 +47,9 @@ struct GroupContext {
   [[nodiscard]] Epoch get_promised_epoch() const { return disk.get_state().promised_epoch; }
   [[nodiscard]] LogPosition get_last_position() const { return disk.get_log().get_last_position(); }
   [[nodiscard]] const View& get_latest_view() const { return disk.get_log().get_latest_view(); }
+  [[nodiscard]] bool is_primary() const {
+    return last_quorum_time && current_time - *last_quorum_time < options.quorum_loss_timeout;
+  }
 
   // Makes `view`, which becomes the next entry, abandon the positions after this node's log. A
   // seed entry has taken the first abandoned sequence number. A new cluster has none to abandon.

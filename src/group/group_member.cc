@@ -313,11 +313,6 @@ bool GroupMember::has_quorum() const {
   return has_live_sequencer() && get_peers().at(sequencer_).get_status().has_quorum;
 }
 
-bool GroupMember::is_primary() const {
-  return context_.last_quorum_time &&
-         context_.current_time - *context_.last_quorum_time < context_.options.quorum_loss_timeout;
-}
-
 void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Heartbeat& heartbeat) {
   const ClusterId own_cluster_id = context_.get_latest_view().cluster_id;
   const MemberStatus& status = heartbeat.status;
@@ -457,6 +452,7 @@ void GroupMember::update_own_status() {
       .file_nodes = is_confirmed() || confirmation_.lacks_committed_view() ? std::vector<NodeId>()
                                                                            : file_nodes_,
       .requests_election = handover_.is_election_requested(),
+      .slow_sequencer_count = handover_.get_slow_sequencer_count(),
   };
   // A voter that is catching up acknowledges nothing new. Reported positions are exact only while
   // the stable one stands still.
@@ -573,6 +569,7 @@ void GroupMember::evaluate_follower() {
     if (status.successor == context_.identity.node &&
         status.last_position <= context_.get_last_position()) {
       start_candidacy(fmt::format("handover from {}", get_node_name(sequencer_)));
+      handover_.accept_handover(status.slow_sequencer_count);
     }
   } else if (failure_detector_.is_outdated()) {
     // The heartbeats that queued up during the pause describe an election that has ended.

@@ -125,7 +125,7 @@ class GroupMember {
   // True if the nodes that this one reaches itself are a quorum.
   [[nodiscard]] bool has_reachable_quorum() const { return election_.has_reachable_quorum(); }
   // True if has_quorum() was true within quorum_loss_timeout.
-  [[nodiscard]] bool is_primary() const;
+  [[nodiscard]] bool is_primary() const { return context_.is_primary(); }
   // When it last was; zero if never.
   [[nodiscard]] MonotonicTime get_last_quorum_time() const {
     return context_.last_quorum_time.value_or(MonotonicTime());

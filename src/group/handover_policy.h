@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -12,16 +13,18 @@ namespace quorate {
 
 // Decides when a sequencer ends its epoch: by resigning, by opening a later one, or by naming a
 // successor. Affects availability and latency, never safety.
+//
+// The rule for latency: a sequencer's cost is the sum of CommitLatency::of_quorum and mean. Each
+// peer accumulates the cost that it would have saved as the sequencer, less the cost that it would
+// have added. The role moves once a sum reaches the cost of a handover. See
+// journal/sequencer-placement.md.
 class HandoverPolicy {
  public:
-  // A node that gave up the role because of its delays first reports them for this long.
-  static constexpr Duration slow_sequencer_retry_interval = std::chrono::minutes(2);
-
   explicit HandoverPolicy(GroupContext& context) : context_(context) {}
 
   // The node is no longer the sequencer.
   void reset() { tenure_ = {}; }
-  // In any role. Publishes `delays`, raised to those that are retained from the last handover.
+  // In any role. Publishes `delays`, with the queues that are retained from the last handover.
   void set_measured_delays(NodeDelays delays);
 
   // These three measure how long a condition has held, so the sequencer calls them on every tick.
@@ -42,16 +45,25 @@ class HandoverPolicy {
   [[nodiscard]] NodeId get_successor() const { return tenure_.successor; }
   // See MemberStatus::requests_election.
   [[nodiscard]] bool is_election_requested() const { return tenure_.is_election_requested; }
+  // See MemberStatus::slow_sequencer_count.
+  [[nodiscard]] std::uint8_t get_slow_sequencer_count() const {
+    return tenure_.slow_sequencer_count + (tenure_.is_slow_host_replaced ? 1 : 0);
+  }
+  // Call it once this node has become a candidate as the successor.
+  void accept_handover(std::uint8_t slow_sequencer_count);
 
  private:
+  // A node that gave up the role because of its queues first reports them for this long.
+  static constexpr Duration queue_retention_duration = std::chrono::minutes(2);
+
   using Latencies = std::map<NodeId, CommitLatency>;
-  // For how long a peer has been the better sequencer.
-  struct GainTimers {
-    GainCounter for_quorum;
-    ConditionTimer in_mean;
-    ConditionTimer without_mean_gain;
+  struct Candidate {
+    GainCounter gain;
+    // Its cost as the sequencer, averaged over the last seconds.
+    std::optional<Duration> smoothed_cost;
+    ConditionTimer without_gain;
     // There was none for handover_delay, so a later gain results from a change that may not last.
-    bool has_lacked_mean_gain = false;
+    bool has_lacked_gain = false;
   };
   // The state of one epoch as the sequencer.
   struct Tenure {
@@ -59,8 +71,13 @@ class HandoverPolicy {
     // The handover continues as an election if the successor does not receive the log in time.
     bool is_urgent = false;
     bool is_election_requested = false;
+    bool is_handed_over = false;
     bool is_chosen_by_operator = false;
-    std::map<NodeId, GainTimers> gain_timers;
+    bool is_slow_host_replaced = false;
+    // Of the predecessors, until this host has been fast for a while.
+    std::uint8_t slow_sequencer_count = 0;
+    ConditionTimer fast_host_timer;
+    std::map<NodeId, Candidate> candidates;
     ConditionTimer higher_promise_timer;
     ConditionTimer stall_timer;
   };
@@ -71,9 +88,13 @@ class HandoverPolicy {
       const Latencies& latencies, absl::FunctionRef<bool(NodeId, const Peer&)> is_selected) const;
   // Why this node must give up the role, whatever the latency.
   [[nodiscard]] std::optional<std::string_view> find_unfitness_reason() const;
-  void update_gain_timers(const Latencies& latencies);
-  [[nodiscard]] bool has_lasting_mean_gain(NodeId node, const Peer& peer) const;
+  [[nodiscard]] bool is_gain_admissible(NodeId node, const Latencies& latencies) const;
+  // For how long a gain must last to pay for a handover, or a loss to cancel such a sum.
+  [[nodiscard]] Duration compute_payback_duration(NodeId node, const Latencies& latencies,
+                                                  Duration gain) const;
+  void update_candidate(NodeId node, const Latencies& latencies);
   void compare_sequencers();
+  void retain_queues();
   void handle_handover_timeout();
 
   GroupContext& context_;
@@ -81,7 +102,7 @@ class HandoverPolicy {
   MonotonicTime handover_deadline_;
   MonotonicTime next_comparison_time_;
   NodeDelays retained_delays_;
-  RetryBackoff retention_{slow_sequencer_retry_interval};
+  RetryBackoff retention_{queue_retention_duration};
 };
 
 }  // namespace quorate

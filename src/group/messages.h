@@ -113,6 +113,8 @@ struct MemberStatus {
   // Set by a sequencer whose log does not reach `successor` in time. The followers in other sites,
   // and those that lack entries, then elect one among them, as if it had failed.
   bool requests_election = false;
+  // For `successor`: how many sequencers in a row have given up the role because of their hosts.
+  std::uint8_t slow_sequencer_count = 0;
 
   void serialize(auto& archive) {
     archive(cluster_id, incarnation, is_restored, role, promised_epoch, durable_promised_epoch,
@@ -170,6 +172,7 @@ struct Heartbeat {
       serialize_tagged_fields(
           archive, tag_field<1>(status.is_confirmed), tag_field<2>(status.file_nodes),
           tag_field<10>(delays), tag_field<11>(status.requests_election),
+          tag_field<12>(status.slow_sequencer_count),
           tag_field<50>(accepts_sparse_acknowledgements), tag_field<60>(expiry_limit),
           tag_field<70>(status.service.is_degraded));
     }

@@ -24,11 +24,10 @@ struct GroupOptions {
   // The same for the only node of a cluster. No other can take over, so waiting is usually better
   // than an error.
   Duration single_node_stall_timeout = std::chrono::seconds(15);
-  // A node that was lost within this time is not handed the sequencer's role for its position.
+  // The smallest gain in latency moves the sequencer's role after two thirds of this. A node that
+  // was lost within this time is the last choice as a successor.
   Duration handover_stability_period = std::chrono::seconds(30);
-  // A sequencer that slows a quorum hands over after 0.5 to 1.5 times this. A smaller gain must
-  // last for this long, or for half of the stability period once the process has run for that
-  // period.
+  // The unit of the times after which larger gains move it. See HandoverPolicy.
   Duration handover_delay = std::chrono::seconds(1);
   // Missing batches are fetched after this long without progress.
   Duration gap_timeout = std::chrono::milliseconds(200);

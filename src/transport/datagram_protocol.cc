@@ -70,8 +70,8 @@ void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packe
     return;
   }
   if (header.type == PacketType::probe) {
-    if (auto delays = position->second.handle_probe(header, decoder)) {
-      routes_.record_inbound_delays(header.source, *std::move(delays));
+    if (auto announcement = position->second.handle_probe(header, decoder)) {
+      routes_.record_announcement(header.source, *std::move(announcement));
     }
     return;
   }
@@ -103,7 +103,7 @@ MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
       session.send_report(routes_.get_link_state(peer), now);
     }
     if (announced_delays) {
-      session.send_announcement(*announced_delays, now);
+      session.send_announcement(*announced_delays, host_meter_.get_tail(), now);
     }
     deadline = std::min({deadline, session.get_report_deadline(), session.get_transmit_deadline()});
   }
@@ -111,17 +111,23 @@ MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
 }
 
 void DatagramProtocol::finish_delay_interval(MonotonicTime now) {
-  host_meter_.finish_interval();
+  host_meter_.finish_interval(now);
   for (auto& [peer, session] : sessions_) {
-    session.finish_delay_interval(host_meter_.get_delay());
+    session.finish_delay_interval(
+        host_meter_.get_delay(),
+        host_meter_.get_tail().recent + routes_.get_host_tail(peer).value_or(HostTail()).recent);
     routes_.set_queue_delay(peer, session.get_queue_delay(), session.has_bulk_traffic());
   }
   routes_.compare_routes(now);
 }
 
 NodeDelays DatagramProtocol::get_delays(MonotonicTime now) const {
-  NodeDelays delays{.host_delay = host_meter_.get_delay()};
+  NodeDelays delays{.host_delay = host_meter_.get_delay(),
+                    .host_tails = {{local_node_.id, host_meter_.get_tail()}}};
   for (const auto& [peer, session] : sessions_) {
+    if (const std::optional<HostTail>& tail = routes_.get_host_tail(peer)) {
+      delays.host_tails[peer] = *tail;
+    }
     if (const std::optional<RouteDelay> route = session.get_route_delay();
         route && !session.has_lost_contact(now)) {
       delays.routes.push_back(*route);

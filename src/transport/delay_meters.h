@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <utility>
 
@@ -62,10 +63,11 @@ class QueueDelayMeter {
       filter_.record_sample(delay);
     }
   }
-  // A late thread at either end delays acknowledgements too.
-  void finish_interval(Duration host_delay) {
+  // A late thread at either end delays acknowledgements too. `tail_sum` is the sum of both ends'
+  // HostTail::recent.
+  void finish_interval(Duration host_delay, Duration tail_sum) {
     filter_.finish_interval();
-    const Duration delay = filter_.get_delay() - 4 * host_delay;
+    const Duration delay = filter_.get_delay() - std::max(4 * host_delay, 2 * tail_sum);
     delay_ = delay < min_delay ? Duration::zero() : std::min(delay, max_delay);
   }
   [[nodiscard]] Duration get_delay() const { return delay_; }
@@ -93,13 +95,26 @@ class HostDelayMeter {
     }
   }
   void record_packet(MonotonicTime arrival_time, MonotonicTime now) {
-    filter_.record_sample(now - std::max(arrival_time, heavy_cycle_time_));
+    const Duration wait = now - std::max(arrival_time, heavy_cycle_time_);
+    filter_.record_sample(wait);
+    longest_wait_ = std::max(longest_wait_, wait);
   }
-  void finish_interval() { filter_.finish_interval(); }
+  void finish_interval(MonotonicTime now);
   [[nodiscard]] Duration get_delay() const { return filter_.get_delay(); }
+  [[nodiscard]] const HostTail& get_tail() const { return tail_; }
 
  private:
+  struct TailSample {
+    MonotonicTime time;
+    Duration tail{0};
+  };
+
   WaitFilter filter_;
+  // Of the current interval.
+  Duration longest_wait_{0};
+  // One for each recent interval whose tail is positive.
+  std::deque<TailSample> tail_samples_;
+  HostTail tail_;
   std::size_t cycle_byte_count_ = 0;
   MonotonicTime heavy_cycle_time_;
 };

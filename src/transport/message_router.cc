@@ -119,7 +119,8 @@ void MessageRouter::forward_messages(MonotonicTime now) {
   }
   unforwarded_messages_.clear();
   std::erase_if(forwarders_by_target_, [&](const auto& entry) {
-    if (can_forward(entry.second, entry.first, now)) {
+    if (can_forward(entry.second, entry.first, now) &&
+        routes_.estimate_pause_delay(entry.second, entry.first) <= max_forwarding_delay) {
       if (routes_.estimate_forwarding_delay(entry.second, entry.first) <= max_forwarding_delay) {
         return false;
       }
@@ -154,8 +155,11 @@ void MessageRouter::update_rate(std::span<const NodeId> destinations, std::size_
                         (is_rate_high_ ? min_continued_rate_fraction : 1);
     for (const NodeId destination : destinations) {
       const std::string& site = routes_.get_site(destination);
-      if (protocol_.get_session(destination).get_queue_delay() > Duration::zero() &&
-          std::ranges::count_if(destinations,
+      if (protocol_.get_session(destination).get_queue_delay() == Duration::zero()) {
+        continue;
+      }
+      queue_times_by_node_[destination] = now;
+      if (std::ranges::count_if(destinations,
                                 [&](NodeId node) { return routes_.get_site(node) == site; }) > 1) {
         queue_expiry_times_by_site_[site] = now + loss_memory_duration;
       }
@@ -195,7 +199,16 @@ NodeId MessageRouter::select_forwarder(NodeId target, std::span<const NodeId> de
     return other == target || (routes_.get_site(other) != site &&
                                get_round_trip_time(other) < get_round_trip_time(target));
   });
+  const auto had_queue = [&](NodeId node) {
+    const auto time = queue_times_by_node_.find(node);
+    return time != queue_times_by_node_.end() &&
+           now - time->second < RouteTable::congested_route_retry_interval;
+  };
   const auto forwarder = std::ranges::find_if(destinations, [&](NodeId candidate) {
+    // A queue that the target does not share is at the candidate's own link.
+    if (had_queue(candidate) && !had_queue(target)) {
+      return false;
+    }
     if (const auto slow = slow_forwarders_.find(candidate);
         slow != slow_forwarders_.end() && slow->second.is_active(now)) {
       return false;
@@ -206,6 +219,7 @@ NodeId MessageRouter::select_forwarder(NodeId target, std::span<const NodeId> de
            !forwarders_by_target_.contains(candidate) && can_forward(candidate, target, now) &&
            now - routes_.get_reachable_time(candidate) >= min_route_age &&
            routes_.estimate_forwarding_delay(candidate, target) <= max_forwarding_delay / 2 &&
+           routes_.estimate_pause_delay(candidate, target) <= max_forwarding_delay / 2 &&
            protocol_.get_session(candidate).get_queued_byte_count(Channel::stream) <
                max_compressed_stream_message_size;
   });

@@ -23,7 +23,8 @@ class MessageRouter {
   static constexpr Duration loss_memory_duration = std::chrono::minutes(15);
   // A node forwards only once it has been reachable for this long.
   static constexpr Duration min_route_age = std::chrono::seconds(1);
-  // A forwarder that adds more than this is bypassed. It is selected only below half of it.
+  // A forwarder that adds more than this, always or by its pauses, is bypassed. It is selected only
+  // below half of it.
   static constexpr Duration max_forwarding_delay = std::chrono::milliseconds(20);
 
   struct Message {
@@ -77,6 +78,8 @@ class MessageRouter {
   // A forwarder that was slow may be fast only as long as it forwards nothing.
   std::map<NodeId, RetryBackoff> slow_forwarders_;
   std::map<std::string, MonotonicTime> queue_expiry_times_by_site_;
+  // When the route to each node last had a queue.
+  std::map<NodeId, MonotonicTime> queue_times_by_node_;
   bool is_rate_high_ = false;
 };
 

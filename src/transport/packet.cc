@@ -89,15 +89,22 @@ Report read_report(Decoder& decoder) {
   return report;
 }
 
-std::vector<InboundDelay> read_inbound_delays(Decoder& decoder) {
-  std::vector<InboundDelay> delays;
+DelayAnnouncement read_delay_announcement(Decoder& decoder) {
+  DelayAnnouncement announcement;
+  std::vector<InboundDelay>& delays = announcement.inbound_delays;
   decoder(delays);
   require_range("inbound delay count", delays.size(), 0, max_peer_count);
   for (const InboundDelay& inbound : delays) {
     const auto bits = static_cast<std::uint64_t>(inbound.delay.count());
     require_range("absolute inbound delay", std::min(bits, -bits), 0, max_time);
   }
-  return delays;
+  if (!decoder.is_at_end()) {
+    HostTail& tail = announcement.host_tail.emplace();
+    decoder(tail);
+    require_range("recent host tail", tail.recent.count(), 0, max_time);
+    require_range("recurring host tail", tail.recurring.count(), 0, max_time);
+  }
+  return announcement;
 }
 
 // The size is stored plus one, so that a zero byte marks the padding after the last fragment.

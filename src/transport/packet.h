@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "common/delays.h"
 #include "common/identifiers.h"
 #include "common/time.h"
 #include "transport/network.h"
@@ -118,6 +119,13 @@ struct InboundDelay {
   void serialize(auto& archive) { archive(source, delay, has_outbound_queue); }
 };
 
+// What a node tells every peer once per delay_interval.
+struct DelayAnnouncement {
+  std::vector<InboundDelay> inbound_delays;
+  // Release 0.5.0 neither sends nor reads it.
+  std::optional<HostTail> host_tail;
+};
+
 // Sent periodically to every peer, along the same route as the shards.
 struct Report {
   LinkState link_state;
@@ -137,7 +145,7 @@ void write_shard_header(Encoder& encoder, const ShardHeader& header);
 // The rest of the input is the shard, whose size this also checks.
 ShardHeader read_shard_header(Decoder& decoder);
 Report read_report(Decoder& decoder);
-std::vector<InboundDelay> read_inbound_delays(Decoder& decoder);
+DelayAnnouncement read_delay_announcement(Decoder& decoder);
 void write_fragment(Encoder& encoder, const Fragment& fragment);
 // Empty at the end of the block or of its fragments.
 std::optional<Fragment> read_fragment(Decoder& decoder);

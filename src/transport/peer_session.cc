@@ -99,8 +99,8 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
   return std::move(report.link_state);
 }
 
-std::optional<std::vector<InboundDelay>> PeerSession::handle_probe(const PacketHeader& header,
-                                                                   Decoder& body) {
+std::optional<DelayAnnouncement> PeerSession::handle_probe(const PacketHeader& header,
+                                                           Decoder& body) {
   if (body.is_at_end() || header.session_id != inbound_.feedback.session_id) {
     return std::nullopt;
   }
@@ -116,7 +116,7 @@ std::optional<std::vector<InboundDelay>> PeerSession::handle_probe(const PacketH
   }
   inbound_.path_mtu.record_announcement();
   // Later versions may append fields.
-  return read_inbound_delays(body);
+  return read_delay_announcement(body);
 }
 
 void PeerSession::handle_shard(Decoder& body) {
@@ -273,9 +273,9 @@ void PeerSession::send_report(LinkState link_state, MonotonicTime now) {
   inbound_.unreported_byte_count = 0;
 }
 
-void PeerSession::finish_delay_interval(Duration host_delay) {
+void PeerSession::finish_delay_interval(Duration host_delay, Duration tail_sum) {
   round_trip_filter_.finish_interval();
-  queue_meter_.finish_interval(host_delay);
+  queue_meter_.finish_interval(host_delay, tail_sum);
 }
 
 std::optional<RouteDelay> PeerSession::get_route_delay() const {
@@ -284,12 +284,14 @@ std::optional<RouteDelay> PeerSession::get_route_delay() const {
                          : std::nullopt;
 }
 
-void PeerSession::send_announcement(const std::vector<InboundDelay>& delays, MonotonicTime now) {
+void PeerSession::send_announcement(const std::vector<InboundDelay>& delays,
+                                    const HostTail& host_tail, MonotonicTime now) {
   begin_header(PacketType::probe, now);
   const NodeId next_hop = next_hop_ ? next_hop_ : peer_;
   // Release 0.5.0 withholds the messages of later versions than a peer has announced.
   constexpr std::uint32_t message_version = 4;
-  std::string body = encode(message_version, inbound_.path_mtu.get_received_byte_count(), delays);
+  std::string body =
+      encode(message_version, inbound_.path_mtu.get_received_byte_count(), delays, host_tail);
   send_packet(next_hop, body);
   for (const std::size_t byte_count : inbound_.path_mtu.list_probe_byte_counts()) {
     body.resize(byte_count - probe_overhead_byte_count);

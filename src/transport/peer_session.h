@@ -47,8 +47,8 @@ class PeerSession {
   // Handles a shard or a report, and returns a current report's link state. Throws DecodeError.
   std::optional<LinkState> handle_packet(const PacketHeader& header, Decoder& body,
                                          MonotonicTime arrival_time, MonotonicTime now);
-  // Returns an announcement's delays. Throws DecodeError.
-  std::optional<std::vector<InboundDelay>> handle_probe(const PacketHeader& header, Decoder& body);
+  // Throws DecodeError.
+  std::optional<DelayAnnouncement> handle_probe(const PacketHeader& header, Decoder& body);
   // `next_hop` is none while the peer is unreachable.
   void set_next_hop(NodeId next_hop, MonotonicTime now);
   // Parity is sized for at least this probability of packet loss.
@@ -59,8 +59,9 @@ class PeerSession {
   void transmit_blocks(MonotonicTime now);
   void send_report(LinkState link_state, MonotonicTime now);
   // Call these two once per delay_interval.
-  void finish_delay_interval(Duration host_delay);
-  void send_announcement(const std::vector<InboundDelay>& delays, MonotonicTime now);
+  void finish_delay_interval(Duration host_delay, Duration tail_sum);
+  void send_announcement(const std::vector<InboundDelay>& delays, const HostTail& host_tail,
+                         MonotonicTime now);
 
   // True if reports pass on the current route, but blocks have not for unreachable_timeout.
   [[nodiscard]] bool is_stalled(MonotonicTime now) const;

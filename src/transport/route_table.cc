@@ -41,9 +41,9 @@ void RouteTable::record_link_state(NodeId peer, LinkState link_state, MonotonicT
   link.advertisement_expiry_time = now + link_timeout;
 }
 
-void RouteTable::record_inbound_delays(NodeId peer, std::vector<InboundDelay> delays) {
+void RouteTable::record_announcement(NodeId peer, DelayAnnouncement announcement) {
   Link& link = links_.at(peer);
-  link.inbound_delays = std::move(delays);
+  link.announcement = std::move(announcement);
   link.has_announced_as_neighbor = link.is_neighbor;
 }
 
@@ -165,9 +165,17 @@ const InboundDelay* RouteTable::find_link_delay(NodeId source, NodeId destinatio
   if (link == links_.end()) {
     return nullptr;
   }
-  const std::vector<InboundDelay>& delays = link->second.inbound_delays;
+  const std::vector<InboundDelay>& delays = link->second.announcement.inbound_delays;
   const auto inbound = std::ranges::find(delays, source, &InboundDelay::source);
   return inbound != delays.end() ? &*inbound : nullptr;
+}
+
+// A peer that pauses about as long itself gains little from another intermediary.
+Duration RouteTable::estimate_pause_delay(NodeId intermediary, NodeId peer) const {
+  const auto get_tail = [&](NodeId node) {
+    return get_host_tail(node).value_or(HostTail()).recurring;
+  };
+  return get_tail(intermediary) > 2 * get_tail(peer) ? get_tail(intermediary) : Duration::zero();
 }
 
 std::optional<Duration> RouteTable::estimate_transit(NodeId peer, NodeId next_hop) const {
@@ -176,7 +184,8 @@ std::optional<Duration> RouteTable::estimate_transit(NodeId peer, NodeId next_ho
   if (first == nullptr || last == nullptr) {
     return std::nullopt;
   }
-  return last == first ? first->delay : first->delay + last->delay;
+  return last == first ? first->delay
+                       : first->delay + estimate_pause_delay(next_hop, peer) + last->delay;
 }
 
 Duration RouteTable::estimate_retained_queue(NodeId peer, MonotonicTime now) const {

@@ -33,7 +33,7 @@ class RouteTable {
   // A direct packet's arrival time minus its send time on the peer's clock.
   void record_transit(NodeId peer, Duration delay) { links_.at(peer).transit.record_sample(delay); }
   void record_link_state(NodeId peer, LinkState link_state, MonotonicTime now);
-  void record_inbound_delays(NodeId peer, std::vector<InboundDelay> delays);
+  void record_announcement(NodeId peer, DelayAnnouncement announcement);
   // Of the current route.
   void set_queue_delay(NodeId peer, Duration delay, bool has_bulk_traffic) {
     links_.at(peer).queue_delay = delay;
@@ -67,8 +67,13 @@ class RouteTable {
   }
   [[nodiscard]] LinkState get_link_state(NodeId peer) const;
   [[nodiscard]] std::vector<InboundDelay> list_inbound_delays(Duration host_delay) const;
+  [[nodiscard]] const std::optional<HostTail>& get_host_tail(NodeId peer) const {
+    return links_.at(peer).announcement.host_tail;
+  }
   // How much later a message reaches `peer` if `forwarder` passes it on. Zero if that is unknown.
   [[nodiscard]] Duration estimate_forwarding_delay(NodeId forwarder, NodeId peer) const;
+  // What the pauses of `intermediary` add to the tail of the messages that it passes to `peer`.
+  [[nodiscard]] Duration estimate_pause_delay(NodeId intermediary, NodeId peer) const;
 
  private:
   // The estimate of a route at the time when it was abandoned.
@@ -95,9 +100,8 @@ class RouteTable {
     MonotonicTime direct_stall_end_time;
     MonotonicTime relay_stall_end_time;
     DelayFilter transit;
-    // As the peer has announced them.
-    std::vector<InboundDelay> inbound_delays;
-    // False while they may describe the direct link before its last outage.
+    DelayAnnouncement announcement;
+    // False while it may describe the direct link before its last outage.
     bool has_announced_as_neighbor = false;
     Duration queue_delay{0};
     bool has_bulk_traffic = false;

@@ -30,6 +30,9 @@ foreach(scenario IN ITEMS datagrams slow-parts slow-failover noise)
   set_tests_properties(simulator.${scenario} PROPERTIES PROCESSORS 4)
 endforeach()
 
+add_test(NAME simulator.slow-hosts COMMAND quorate-simulator --scenario slow-hosts --count 8 --jobs 4)
+set_tests_properties(simulator.slow-hosts PROPERTIES PROCESSORS 4)
+
 function(add_planted_bug_test name scenario expected_properties)
   add_test(NAME simulator.${name} COMMAND quorate-simulator-mutated --scenario ${scenario}
            --expect ${expected_properties} --count 100000 --jobs 2)

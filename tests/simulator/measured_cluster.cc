@@ -46,8 +46,7 @@ MeasuredCluster::MeasuredCluster(std::uint64_t seed, std::size_t node_count, std
   }
   operator_.start();
   scheduler_.run_for(3s);
-  const SimulatedNode* sequencer = operator_.find_sequencer();
-  QUORATE_EXPECT(sequencer != nullptr && get_site_nodes(0)[sequencer->get_index()], "latency",
+  QUORATE_EXPECT(has_sequencer_in(0), "latency",
                  "no node of central is the sequencer 3 s after the start");
   for (std::size_t index = 0; index < node_count; ++index) {
     submit_entries(index);
@@ -60,6 +59,18 @@ NodeSet MeasuredCluster::get_site_nodes(std::size_t site_index) const {
     nodes.set(index);
   }
   return nodes & get_nodes();
+}
+
+bool MeasuredCluster::has_sequencer_in(std::size_t site_index) const {
+  const SimulatedNode* sequencer = operator_.find_sequencer();
+  return sequencer != nullptr && get_site_nodes(site_index)[sequencer->get_index()];
+}
+
+void MeasuredCluster::move_sequencer(std::size_t node_index) {
+  if (SimulatedNode* sequencer = operator_.find_sequencer()) {
+    sequencer->get_replica().move_sequencer(make_node_id(get_node_name(node_index)),
+                                            [](const absl::Status&) {});
+  }
 }
 
 // Unlike a write-set, a marker is submitted again after an epoch change without its client.

@@ -29,6 +29,9 @@ class MeasuredCluster {
   [[nodiscard]] std::size_t find_sequencer() const {
     return operator_.find_sequencer()->get_index();
   }
+  [[nodiscard]] bool has_sequencer_in(std::size_t site_index) const;
+  // Like `quorate sequencer move`. Has no effect during an epoch change.
+  void move_sequencer(std::size_t node_index);
   // The sorted latencies of the submissions on one node between two times. That of one which has
   // failed or is pending is Duration::max().
   [[nodiscard]] std::vector<Duration> list_latencies(std::size_t node_index, Duration start_time,

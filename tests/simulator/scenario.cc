@@ -2,6 +2,7 @@
 
 #include "latency_scenarios.h"
 #include "model.h"
+#include "placement_scenario.h"
 
 namespace quorate::simulation {
 namespace {
@@ -193,6 +194,7 @@ const std::vector<Scenario>& list_scenarios() {
       {.name = "slow-parts", .uses_datagrams = true, .run_seed = run_slow_part_scenario},
       {.name = "slow-failover", .uses_datagrams = true, .run_seed = run_slow_failover_scenario},
       {.name = "noise", .uses_datagrams = true, .run_seed = run_noise_scenario},
+      {.name = "slow-hosts", .uses_datagrams = true, .run_seed = run_slow_host_scenario},
   };
   return scenarios;
 }

@@ -1,9 +1,11 @@
-"""A slow link or site does not keep the other nodes slow.
+"""A slow link, site or host does not keep the other nodes slow.
 
-The simulator's scenario slow-parts bounds the latency. These tests check the same decisions on real
-processes, where a busy machine makes times meaningless.
+The simulator's scenarios slow-parts and slow-hosts bound the latency. These tests check the same
+decisions on real processes, where a busy machine makes times meaningless.
 """
 
+import itertools
+import signal
 import time
 
 import pytest
@@ -59,3 +61,22 @@ def test_the_role_leaves_a_site_whose_links_cannot_carry_the_log(create_cluster)
     wait_for_sequencer(cluster, "east", "west")
     cluster.run_emulator("set", "--rate-mbit", 0)
     benchmark.collect_report()
+
+
+def test_the_role_leaves_a_host_that_pauses_every_second(cluster):
+    wait_for_sequencer(cluster, "central")
+    sequencer = cluster.find_sequencer()
+    # The pauses grow until they exceed those of a busy machine. The silence timeout grows ahead of
+    # them, so they need not cause an election.
+    pause_durations = (min(0.03 + 0.005 * index, 0.2) for index in itertools.count())
+
+    def loses_role_after_pause():
+        pause_seconds = next(pause_durations)
+        sequencer.send_signal(signal.SIGSTOP)
+        time.sleep(pause_seconds)
+        sequencer.send_signal(signal.SIGCONT)
+        time.sleep(0.9 - pause_seconds)
+        return cluster.find_sequencer() is not sequencer
+
+    wait_until(loses_role_after_pause, "another node is the sequencer")
+    cluster.check_history()

@@ -61,6 +61,8 @@ class TestCluster {
   void set_stream_queue_delay(std::size_t index, Duration delay) {
     nodes_[index].stream_queue_delay = delay;
   }
+  // What the node announces to its peers, unless it runs an earlier release.
+  void set_host_tail(std::size_t index, HostTail tail) { nodes_[index].host_tail = tail; }
   // Call it before initialize_cluster().
   void set_weight(std::size_t index, std::uint32_t weight) { descriptors_[index].weight = weight; }
   void set_entry_interval(Duration interval) { entry_interval_ = interval; }
@@ -116,6 +118,7 @@ class TestCluster {
     std::unique_ptr<GroupMember> member;
     std::map<NodeId, Duration> link_delays;
     Duration host_delay{};
+    HostTail host_tail;
     Duration stream_queue_delay{};
     bool has_outstanding_write = false;
     DurableState durable_state;
@@ -152,6 +155,10 @@ class TestCluster {
     NodeDelays delays{.host_delay = node.host_delay};
     for (const Node& peer : nodes_) {
       const NodeId id = peer.member->get_identity().node;
+      if (const auto entry = is_earlier_release_.find(id);
+          entry == is_earlier_release_.end() || !entry->second) {
+        delays.host_tails[id] = peer.host_tail;
+      }
       if (&peer != &node) {
         delays.routes.push_back(
             {id, get_delay(node, id) + get_delay(peer, node.member->get_identity().node),

@@ -135,6 +135,55 @@ TEST(MessageRouterTest, SlowForwarderIsBypassedWithoutLosingMessages) {
   EXPECT_TRUE(broadcast.has_received_all(2));
 }
 
+TEST(MessageRouterTest, ForwarderIsReplacedAfterItsSecondPause) {
+  Broadcast broadcast;
+  broadcast.run_stream(600ms, large_message_size);
+  broadcast.pause_node(3, 50ms);
+  broadcast.run_stream(1s, large_message_size);
+  EXPECT_THAT(broadcast.get_previous_hops(), ElementsAre(0, 3, 0, 1));
+  broadcast.pause_node(3, 50ms);
+  broadcast.run_stream(1s, large_message_size);
+  EXPECT_THAT(broadcast.get_previous_hops(), ElementsAre(0, 0, 2, 1));
+  EXPECT_TRUE(broadcast.has_received_all(2));
+}
+
+TEST(MessageRouterTest, PausesOfAllHostsDoNotEndForwarding) {
+  Broadcast broadcast;
+  for (int pause_index = 0; pause_index < 3; ++pause_index) {
+    broadcast.run_stream(700ms, large_message_size);
+    for (std::size_t index = 1; index < node_count; ++index) {
+      broadcast.pause_node(index, 40ms);
+    }
+  }
+  broadcast.run_stream(MessageRouter::min_route_age + 200ms, large_message_size);
+  EXPECT_THAT(broadcast.get_previous_hops(), ElementsAre(0, 3, 0, 1));
+}
+
+TEST(MessageRouterTest, PausingRelayIsReplaced) {
+  Broadcast broadcast;
+  broadcast.cut_link(0, 2);
+  broadcast.advance_time(2s);
+  const auto get_relay = [&] {
+    return broadcast.get_protocol(0).get_routes().get_next_hop(Broadcast::get_id(2));
+  };
+  const NodeId relay = get_relay();
+  for (int pause_index = 0; pause_index < 4; ++pause_index) {
+    broadcast.pause_node(relay.value - 1, 40ms);
+    broadcast.advance_time(1s);
+  }
+  EXPECT_NE(get_relay(), relay);
+  EXPECT_TRUE(get_relay());
+}
+
+TEST(MessageRouterTest, StarvedReceiverIsNoQueue) {
+  Broadcast broadcast;
+  for (int pause_index = 0; pause_index < 30; ++pause_index) {
+    broadcast.pause_node(2, 50ms);
+    broadcast.run_stream(60ms, 1000);
+    ASSERT_EQ(broadcast.get_protocol(0).get_session(Broadcast::get_id(2)).get_queue_delay(), 0ms);
+  }
+}
+
 TEST(MessageRouterTest, ForwarderWithAQueueToItsTargetIsNotSelectedAgain) {
   Broadcast broadcast;
   broadcast.run_stream(600ms, large_message_size);

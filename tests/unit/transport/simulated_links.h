@@ -64,6 +64,11 @@ class SimulatedLinks {
   // Each node's thread then runs at random intervals of up to `interval`, as on a busy machine.
   void set_max_wake_interval(Duration interval) { max_wake_interval_ = interval; }
 
+  // The node's thread does not run for `duration`.
+  void pause_node(std::size_t index, Duration duration) {
+    nodes_[index]->wake_time = now_ + duration;
+  }
+
   void restart_node(std::size_t index) {
     nodes_[index] = std::make_unique<Node>(*this, index, BootId{generator_()});
     restore_peers(index);
