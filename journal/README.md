@@ -87,6 +87,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Replays that wait on the sequencer](parked-replays.md)
 - [Locks that outlive their epoch](inherited-lock-table.md)
 - [Write locks at READ COMMITTED](write-locks.md)
+- [A READ COMMITTED statement runs at most twice](two-runs.md)
 - [READ COMMITTED](read-committed.md)
 - [Interrupting a wait](interrupted-waits.md)
 - [Positions for reading one's own writes](client-positions.md)

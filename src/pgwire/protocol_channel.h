@@ -75,7 +75,8 @@ class ProtocolChannel final : public sql::ClientChannel {
 
   void flush_output() override;
   void flush_output_if_full() {
-    if (output_.size() >= flush_threshold && output_.size() >= min_flush_size) {
+    if (output_.size() >= flush_threshold &&
+        (may_flush == nullptr || (*may_flush)(output_.size()))) {
       flush_output();
     }
   }

@@ -83,6 +83,7 @@ struct Savepoint {
   TracePosition trace;
   std::uint64_t lock_position = 0;
   std::uint32_t parent_count = 0;
+  std::uint32_t required_lock_count = 0;
   bool certifies_queries = false;
 };
 
@@ -96,6 +97,18 @@ enum class ReadScope : std::uint8_t {
   certified,
   // Every read, at every isolation level.
   all,
+};
+
+// How one run of an outermost statement protects what it writes. See journal/two-runs.md.
+enum class StatementRun : std::uint8_t {
+  // The commit certifies it. This is the only kind above READ COMMITTED.
+  optimistic,
+  // It reads one snapshot, and its end locks its keys with one request and validates its reads. It
+  // has no irreversible effect before that. Without write locks, the commit does so instead.
+  speculative,
+  // It locks each row before it changes it, and each statement of a routine takes a new snapshot.
+  // No concurrent write makes it run again.
+  final,
 };
 
 // When Transaction::lock_statement_writes() validates the reads that no lock covers.

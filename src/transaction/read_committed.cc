@@ -1,8 +1,6 @@
-// How a READ COMMITTED transaction takes a snapshot for each statement, and validates each write by
-// itself. See journal/read-committed.md.
+// How a READ COMMITTED transaction takes a snapshot for each statement. See
+// journal/read-committed.md.
 
-#include <algorithm>
-#include <map>
 #include <string>
 
 #include "transaction/commit/snapshot_comparison.h"
@@ -11,23 +9,6 @@
 #include "transaction/transaction_state.h"
 
 namespace quorate {
-namespace {
-
-void validate_statement(Transaction::State& state, bool has_negative_answer) {
-  std::string reads;
-  state.record_cursor_ranges();
-  state.read_committed->write_reads.append_recorded_reads(reads);
-  if (!state.has_statement_grant()) {
-    if (reads.empty() && !has_negative_answer) {
-      return;
-    }
-    std::ignore = state.wait_for_barrier();
-  }
-  state.reads.append_untraced_reads(reads);
-  state.retry_if_changed({state, *state.get_latest_snapshot()}, reads);
-}
-
-}  // namespace
 
 // These are few: schema objects, sequences and deadlines.
 void Transaction::State::validate_certified_reads(const Snapshot& latest) const {
@@ -68,83 +49,9 @@ void Transaction::State::redirect_cursors(const ReadSet& source, ReadSet* target
   }
 }
 
-void Transaction::State::retry_if_changed(SnapshotComparison comparison,
-                                          std::string_view encoded_reads) {
-  try {
-    comparison.validate_reads(encoded_reads);
-  } catch (const ConflictError&) {
-    request_retry(RetryReason::changed_rows);
-    throw;
-  }
-}
-
-void Transaction::State::validate_open_views(SnapshotComparison comparison,
-                                             absl::FunctionRef<bool(const ReadView&)> is_selected) {
-  std::map<std::string_view, bool> are_tables_unchanged;
-  const auto is_unchanged = [&](const std::string& prefix) {
-    const auto [table, is_new] = are_tables_unchanged.try_emplace(prefix);
-    if (is_new) {
-      table->second = !comparison.find_conflict({ReadKind::range, prefix, get_prefix_end(prefix)});
-    }
-    return table->second;
-  };
-  for (ReadView* view : views) {
-    if (is_selected(*view) && !is_view_in_frame(*view)) {
-      // The next run keeps the locks, and so opens the cursor on a snapshot after their grants.
-      request_retry(RetryReason::changed_rows);
-      // The statement cannot run again. Its cursor fails only if it is fetched.
-      view->precedes_lock_loss_ =
-          !view->table_prefixes_ || !std::ranges::all_of(*view->table_prefixes_, is_unchanged);
-    }
-  }
-}
-
-void Transaction::State::lock_writes() {
-  const WriteLockResult result = locks.lock_statement_writes();
-  if (result == WriteLockResult::changed) {
-    require_retry(RetryReason::changed_rows);
-  }
-  if (result == WriteLockResult::granted && !lacks_holder_commits) {
-    record_cursor_ranges();
-    const bool has_locked_reads =
-        !read_committed->locked_reads.is_empty() ||
-        std::ranges::any_of(views, [](const ReadView* view) { return view->follows_lock_; });
-    lacks_holder_commits = has_locked_reads && may_follow_unlocked_holder();
-  }
-}
-
-void Transaction::State::validate_locked_reads() {
-  if (!lacks_holder_commits) {
-    return;
-  }
-  const std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
-  validate_open_views({*this, *latest}, [](const ReadView& view) { return view.follows_lock_; });
-  std::string reads_under_lock;
-  record_cursor_ranges();
-  read_committed->locked_reads.append_recorded_reads(reads_under_lock);
-  if (get_statement_effects().contains(Effect::routine_call)) {
-    // The routine has planned its statements with the snapshot's catalog.
-    reads.append_untraced_reads(reads_under_lock);
-  }
-  retry_if_changed({*this, *latest}, reads_under_lock);
-}
-
-void Transaction::State::finish_locked_reads() {
-  ReadSet& locked_reads = read_committed->locked_reads;
-  ReadSet& write_reads = read_committed->write_reads;
-  write_reads.add_expiries(locked_reads);
-  write_reads.add_version(locked_reads.get_latest_version());
-  redirect_cursors(locked_reads, &write_reads);
-  locked_reads.clear();
-  for (ReadView* view : views) {
-    view->follows_lock_ = false;
-  }
-}
-
 void Transaction::State::finish_write_reads(bool is_discarded) {
   ReadSet& write_reads = read_committed->write_reads;
   record_cursor_ranges();
-  finish_locked_reads();
   // A routine may have left a cursor open.
   redirect_cursors(write_reads, &query_reads);
   write_reads.visit_recorded_reads([&](const CertifiedRead& read) {
@@ -178,6 +85,10 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
     // A later write repeats the look-ups that it depends on.
     reads.clear();
   }
+  retire_snapshot();
+}
+
+void Transaction::State::retire_snapshot() {
   if (query_reads.is_empty() && views.empty()) {
     return;
   }
@@ -194,11 +105,21 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
 }
 
 void Transaction::State::keep_snapshot() {
+  // The keys of its earlier writes precede the table locks of the change.
+  if (is_speculating() && locks.has_unrequested_locks()) {
+    request_retry(RetryReason::abandoned_speculation);
+  }
+  if (statement_run == StatementRun::speculative) {
+    statement_run = StatementRun::optimistic;
+  }
+  leave_read_committed();
+}
+
+void Transaction::State::leave_read_committed() {
   if (!is_read_committed()) {
     return;
   }
   ReadSet& write_reads = read_committed->write_reads;
-  finish_locked_reads();
   reads.add_all(write_reads);
   write_reads.clear();
   read_committed->write_deadlines.clear();
@@ -260,10 +181,6 @@ bool Transaction::are_write_locks_enabled() const {
   return state_->locks_writes;
 }
 
-bool Transaction::has_unvalidated_reads() const {
-  return state_->read_committed && !state_->read_committed->locked_reads.is_empty();
-}
-
 ReadIntent Transaction::prepare_skipping_search() {
   State& state = *state_;
   const bool is_certified =
@@ -271,24 +188,6 @@ ReadIntent Transaction::prepare_skipping_search() {
       (state.is_view_under_lock() ||
        (!state.is_read_committed() && !state.locks.lock_writes_before_search()));
   return is_certified ? ReadIntent::plain : ReadIntent::skipping_search;
-}
-
-void Transaction::lock_statement_writes(StatementValidation validation) {
-  State& state = *state_;
-  if (validation != StatementValidation::always && !state.lacks_holder_commits &&
-      !state.get_statement_effects().contains(Effect::write) &&
-      state.read_committed->write_reads.is_empty() && state.get_view() != nullptr) {
-    return;
-  }
-  state.lock_writes();
-  state.validate_locked_reads();
-  if (validation != StatementValidation::none) {
-    validate_statement(state, validation == StatementValidation::always);
-  }
-  if (state.locks.wait_for_conflicting_key()) {
-    require_retry(RetryReason::changed_rows);
-  }
-  state.finish_write_reads(/*is_discarded=*/false);
 }
 
 }  // namespace quorate

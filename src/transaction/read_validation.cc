@@ -55,7 +55,7 @@ void Transaction::State::begin_statement_reads() {
   has_statement_queried = false;
   statement_catalog_snapshot.reset();
   if (read_committed) [[unlikely]] {
-    finish_view_reads();
+    read_committed->is_run_validated = read_committed->requires_final_run = false;
     follows_unlocked_writes = read_committed->has_kept_snapshot &&
                               (writes.get_last_write() != nullptr || locks.has_deferred_locks());
   }
@@ -76,9 +76,7 @@ bool Transaction::has_reads_after_grant() const {
 }
 
 void Transaction::validate_reads_after_grants() {
-  if (is_read_committed()) {
-    state_->validate_locked_reads();
-  } else if (has_reads_after_grant() && has_stale_reads()) {
+  if (has_reads_after_grant() && has_stale_reads()) {
     require_retry(RetryReason::changed_rows);
   }
 }

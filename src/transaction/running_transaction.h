@@ -35,25 +35,37 @@ struct RunningTransaction : Workspace {
   // version. Returns false if the log shows that none has held a written key since `snapshot`.
   [[nodiscard]] bool may_follow_unlocked_holder() const;
 
+  // Whether the running statement locks each row before it changes it.
+  [[nodiscard]] bool is_locking_run() const {
+    return statement_run == StatementRun::final &&
+           isolation_level == IsolationLevel::read_committed;
+  }
+
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
   [[nodiscard]] virtual bool is_in_statement() const = 0;
+  // At READ COMMITTED, moves to this node's latest snapshot within a statement. Existing views and
+  // cursors keep theirs. Retries the statement, or throws ConflictError, if a schema object or a
+  // deadline that the transaction has used differs there.
+  virtual void advance_snapshot() = 0;
   // See Transaction for these.
+  [[nodiscard]] virtual EffectSet get_statement_effects() const = 0;
   virtual bool refresh_snapshot() = 0;
   virtual void refresh_after_grants() = 0;
   virtual void record_effect(Effect effect) = 0;
   // Returns the recovery, unless it throws RetryRequest.
   virtual Recovery request_retry(RetryReason reason) = 0;
+  [[noreturn]] virtual void require_retry(RetryReason reason) = 0;
 
   TransactionServices& services;
   TransactionClient* client;
   IsolationLevel isolation_level;
   bool is_replay;
+  // Of the running statement.
+  StatementRun statement_run = StatementRun::optimistic;
   bool requires_certification = false;
   // The snapshot may lack the commit of an earlier holder of one of the transaction's locks.
   bool lacks_grants = false;
-  // The same, except for the locks that are known to have had no holder since the snapshot.
-  bool lacks_holder_commits = false;
   // A LockClient::get_release_position() from before the snapshot. It stays zero unless
   // has_been_read_committed.
   std::uint64_t release_position = 0;

@@ -17,13 +17,13 @@ void undo_writes(Transaction::State& state, const Savepoint& savepoint, bool for
 }  // namespace
 
 Savepoint Transaction::create_savepoint() {
-  state_->locks.record_savepoint();
   return {.writes = state_->writes.get_position(),
           .reads = state_->reads.mark_position(),
           .query_reads = state_->query_reads.mark_position(),
           .trace = state_->trace.get_position(),
           .lock_position = state_->locks.get_position(),
           .parent_count = state_->locks.get_reference_locks().get_parent_count(),
+          .required_lock_count = state_->locks.get_required_lock_count(),
           .certifies_queries = state_->certifies_queries};
 }
 
@@ -31,9 +31,10 @@ void Transaction::roll_back_to(const Savepoint& savepoint) {
   undo_writes(*state_, savepoint, /*forgets_keys=*/false);
   state_->trace.roll_back_to(savepoint.trace);
   state_->locks.release_locks_after(savepoint.lock_position);
-  if (!has_unvalidated_reads() &&
-      state_->locks.are_contended_locks_after(savepoint.lock_position)) {
-    state_->lacks_holder_commits = false;
+  // The one request of a speculative run would include the keys that only undone writes need.
+  if (state_->is_speculating() &&
+      state_->locks.get_required_lock_count() != savepoint.required_lock_count) {
+    state_->read_committed->requires_final_run = true;
   }
 }
 
@@ -51,7 +52,7 @@ void Transaction::discard_statement(const Savepoint& start) {
   if (state.is_read_committed()) {
     state.finish_write_reads(/*is_discarded=*/true);
   }
-  state.locks.mark_unused_after(start.lock_position);
+  state.locks.reserve_locks_after(start.lock_position);
 }
 
 }  // namespace quorate

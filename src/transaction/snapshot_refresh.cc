@@ -1,9 +1,11 @@
 // How a transaction moves to a later snapshot between its queries.
 
 #include <algorithm>
+#include <string>
 #include <utility>
 
 #include "transaction/commit/snapshot_comparison.h"
+#include "transaction/schema_keys.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -42,6 +44,22 @@ bool Transaction::State::merges_schema_changes() const {
           (is_in_statement() && get_statement_effects().contains(Effect::schema_change)));
 }
 
+void Transaction::State::validate_catalog_lookup(const CertifiedRead& read) {
+  if (!is_schema_key(read.key)) {
+    return;
+  }
+  std::string encoded_read;
+  append_read(encoded_read, read);
+  try {
+    SnapshotComparison(*this, *statement_catalog_snapshot, *snapshot).validate_reads(encoded_read);
+  } catch (const ConflictError&) {
+    if (is_read_committed()) {
+      request_retry(RetryReason::changed_dependency);
+    }
+    throw;
+  }
+}
+
 bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest) {
   if (is_snapshot_pinned()) {
     return false;
@@ -68,7 +86,7 @@ void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest
     trace.mark_accesses_outdated();
   }
   snapshot = std::move(latest);
-  lacks_grants = lacks_holder_commits = has_view_after_grant = false;
+  lacks_grants = has_view_after_grant = false;
   pending_refresh = PendingRefresh::none;
 }
 
@@ -136,11 +154,11 @@ bool Transaction::refresh_after_lost_search() {
 
 bool Transaction::refresh_for_retry(RetryReason reason) {
   State& state = *state_;
-  state.locks.wait_before_retry();
   const bool is_optional =
       reason == RetryReason::implicit_lock || reason == RetryReason::forced_statement_retry;
   // A grant is a barrier too.
-  if (!is_optional && reason != RetryReason::changed_rows) {
+  if (!is_optional && reason != RetryReason::changed_rows &&
+      reason != RetryReason::changed_dependency) {
     wait_for_barrier();
   }
   try {

@@ -14,7 +14,8 @@ ReadView::ReadView(Transaction& transaction, WritePosition write_position, bool 
       write_position_(write_position),
       is_for_cursor_(is_for_cursor),
       lacks_grants_(transaction_->lacks_grants),
-      follows_lock_(lacks_grants_ || transaction_->has_statement_written()) {
+      follows_lock_(transaction_->statement_run == StatementRun::speculative &&
+                    (lacks_grants_ || transaction_->locks.has_unrequested_locks())) {
   transaction_->views.push_back(this);
   transaction_->has_view_after_grant |= lacks_grants_;
 }
@@ -36,13 +37,9 @@ StatementFrame::StatementFrame(Transaction& transaction, const ReadView* view,
       write_position_(transaction_->writes.get_position()) {
   QUORATE_ASSERT(view == nullptr || view->transaction_ == transaction_,
                  "the frame's view belongs to another transaction");
-  if (view != nullptr && view->precedes_lock_loss_) [[unlikely]] {
-    throw_if_lock_failed(LockState::lost);
-  }
   if (transaction_->is_in_statement()) {
     outermost_ = parent_->outermost_;
     is_in_write_ = parent_->is_in_write_ || view == nullptr;
-    retried_ = controller != nullptr ? this : parent_->retried_;
   } else {
     transaction_->begin_statement_reads();
   }
@@ -58,10 +55,18 @@ StatementFrame::~StatementFrame() {
                  "a frame ends before its nested frame");
   if (transaction_ != nullptr) {
     transaction_->frame = parent_;
+    if (outermost_ == this) {
+      transaction_->statement_run = StatementRun::optimistic;
+    }
   }
 }
 
 void Transaction::State::record_effect(Effect effect) {
+  if (is_speculating() && is_irreversible(effect)) [[unlikely]] {
+    request_retry(RetryReason::abandoned_speculation);
+    QUORATE_ASSERT(!can_discard_statement(get_retry_state(RetryReason::abandoned_speculation)),
+                   "a speculative run has an irreversible effect");
+  }
   for (StatementFrame* affected = frame; affected != frame->outermost_->parent_;
        affected = affected->parent_) {
     affected->effects_ |= {effect};
@@ -91,6 +96,7 @@ RetryState Transaction::State::get_retry_state(RetryReason reason) const {
   RetryState state = outermost.controller_->get_retry_state(reason);
   state.statement_effects |= outermost.effects_;
   state.is_read_committed = is_read_committed();
+  state.is_final_run = is_locking_run() && state.statement_retry_count > 0;
   state.can_refresh_snapshot =
       is_read_committed() || std::ranges::all_of(views, [this](const ReadView* view) {
         return view->earlier_snapshot_ || is_view_in_frame(*view);
@@ -98,25 +104,7 @@ RetryState Transaction::State::get_retry_state(RetryReason reason) const {
   return state;
 }
 
-bool Transaction::State::can_retry_nested_frame(RetryReason reason) const {
-  const StatementFrame& nested = *frame->retried_;
-  // Only the retry of the outermost frame undoes a lock of the session.
-  if (&nested == frame->outermost_ || !is_read_committed() ||
-      nested.effects_.contains(Effect::session_lock) ||
-      (reason != RetryReason::changed_rows && reason != RetryReason::uncertified_search &&
-       reason != RetryReason::irreversible_effect && reason != RetryReason::polled_rows)) {
-    return false;
-  }
-  RetryState state = nested.controller_->get_retry_state(reason);
-  state.statement_effects |= nested.effects_;
-  state.is_read_committed = state.can_refresh_snapshot = true;
-  return choose_recovery(reason, state) == Recovery::retry_statement;
-}
-
 Recovery Transaction::State::request_retry(RetryReason reason) {
-  if (can_retry_nested_frame(reason)) {
-    throw RetryRequest(reason, Recovery::retry_statement, /*is_for_nested_frame=*/true);
-  }
   const Recovery recovery = choose_recovery(reason, get_retry_state(reason));
   if (recovery == Recovery::retry_statement || recovery == Recovery::retry_transaction) {
     throw RetryRequest(reason, recovery);

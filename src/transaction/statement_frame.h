@@ -1,10 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
-#include <set>
-#include <string>
-#include <utility>
 
 #include "common/effect_set.h"
 #include "transaction/statement/retry_policy.h"
@@ -30,11 +26,8 @@ class ReadView {
 
   // False once the transaction has been destroyed.
   [[nodiscard]] bool is_valid() const { return transaction_ != nullptr; }
-  // Whether a lock of the transaction has been absent since the view's snapshot, and the view may
-  // lack another holder's commit. A frame with such a view throws ConflictError.
-  [[nodiscard]] bool precedes_lock_loss() const { return precedes_lock_loss_; }
-  // Declares that it reads only the keys with these prefixes.
-  void set_table_prefixes(std::set<std::string> prefixes) { table_prefixes_ = std::move(prefixes); }
+  // See follows_lock_.
+  [[nodiscard]] bool follows_lock() const { return follows_lock_; }
 
  private:
   friend class StatementFrame;
@@ -45,13 +38,9 @@ class ReadView {
   bool is_for_cursor_;
   // The snapshot may lack the commit of an earlier holder of a lock that preceded the view.
   bool lacks_grants_;
-  // The same, or an earlier write of the running statement has yet to request its locks. Cleared
-  // when that statement has been validated.
+  // The same, or an earlier write has yet to request its locks, in a speculative run that has not
+  // been validated.
   bool follows_lock_;
-  // It followed a contended lock when its statement left its snapshot.
-  bool lacks_holder_commits_ = false;
-  bool precedes_lock_loss_ = false;
-  std::optional<std::set<std::string>> table_prefixes_;
   // Both are null until the transaction leaves the view's snapshot.
   std::shared_ptr<const Snapshot> earlier_snapshot_;
   ReadSet* earlier_reads_ = nullptr;
@@ -62,8 +51,8 @@ class ReadView {
 class StatementFrame {
  public:
   // `view` is null for a utility statement, which follows the transaction's snapshot. A frame
-  // without a `controller` is not retried by itself. A nested frame has one only at READ COMMITTED,
-  // right after Transaction::refresh_within_statement(). All three must outlive the frame.
+  // without a `controller` is not retried, and a nested frame has none. All three must outlive the
+  // frame.
   StatementFrame(Transaction& transaction, const ReadView* view,
                  const RetryController* controller = nullptr);
   StatementFrame(const StatementFrame&) = delete;
@@ -82,8 +71,6 @@ class StatementFrame {
   Transaction::State* transaction_ = nullptr;
   StatementFrame* parent_ = nullptr;
   StatementFrame* outermost_ = this;
-  // The innermost frame with a controller, or else outermost_.
-  StatementFrame* retried_ = this;
   const ReadView* view_ = nullptr;
   const RetryController* controller_ = nullptr;
   // Visibility::statement_start sees the writes before it.

@@ -268,14 +268,16 @@ void Transaction::certify_key(std::string_view key) {
     return state_.direct->record_read({.key = key});
   }
   state_->reads.add({.key = key});
-  if (const Snapshot* original = state_->statement_catalog_snapshot.get();
-      original != nullptr && is_schema_key(key)) [[unlikely]] {
-    SnapshotComparison(*state_, *original, *state_->snapshot).validate_key(key);
+  if (state_->statement_catalog_snapshot) [[unlikely]] {
+    state_->validate_catalog_lookup({.key = key});
   }
 }
 
 void Transaction::certify_range(KeyRange range) {
   state_->reads.add({ReadKind::range, range.begin, range.end});
+  if (state_->statement_catalog_snapshot && is_read_committed()) [[unlikely]] {
+    state_->validate_catalog_lookup({ReadKind::range, range.begin, range.end});
+  }
 }
 
 void Transaction::uncertify_key(std::string_view key) {
@@ -435,7 +437,9 @@ void Transaction::require_certification() {
   }
   require_primary(*state_);
   if (!state_->locks_writes) [[unlikely]] {
-    state_->keep_snapshot();
+    state_->leave_read_committed();
+  } else if (state_->read_committed) [[unlikely]] {
+    state_->read_committed->is_run_validated = false;
   }
   state_->requires_certification = true;
   state_->record_effect(Effect::write);

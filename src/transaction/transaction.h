@@ -207,6 +207,9 @@ class Transaction {
   // the statement. The first refreshes only if an earlier attempt has lost on a row that it read.
   [[nodiscard]] bool refresh_after_lost_search();
   [[nodiscard]] bool refresh_for_retry(RetryReason reason);
+  // Takes its place before a final run, at READ COMMITTED with write locks. The snapshot then
+  // includes those commits.
+  void refresh_for_final_run();
 
   // Precondition: no row has been read.
   void set_isolation_level(IsolationLevel level);
@@ -234,34 +237,40 @@ class Transaction {
   // Turns such reads of `key` into a certified read of the current snapshot, to which
   // ignore_own_commit() applies. Throws ConflictError if `key` has changed since them.
   void renew_earlier_read(std::string_view key);
+
+  // Call at the start of an outermost frame. Precondition: `run` is optimistic unless the level is
+  // READ COMMITTED.
+  void begin_run(StatementRun run);
+  [[nodiscard]] StatementRun get_statement_run() const;
+  // Whether the run is speculative, and its end will lock its writes.
+  [[nodiscard]] bool is_speculating() const;
+  // Whether it has also neither read a row nor begun a write.
+  [[nodiscard]] bool is_speculation_empty() const;
+  // Call before something that depends on when a speculative run's writes are locked. If the run
+  // has already written without locks, it starts the final run.
+  void require_write_locks();
   // At READ COMMITTED, call before a statement's result or error is reported. Locks what it has
-  // written and referenced, and retries it if its reads were stale. Waits.
+  // written and referenced, and starts its final run if its reads were stale. Waits.
   void lock_statement_writes(StatementValidation validation);
-  // At READ COMMITTED, call between two statements of a routine, unless a running plan writes. Does
-  // the work of lock_statement_writes() for the outermost statement so far, and moves to this
-  // node's latest snapshot. Existing views keep theirs. Waits. The snapshot stays if a schema
-  // object that running plans may use has changed: it then returns false, or with writes retries.
-  // Precondition: no savepoint of a routine follows an unlocked write.
-  [[nodiscard]] bool refresh_within_statement(StatementValidation validation);
-  // Call after the writes of a nested frame have been undone for its retry. Waits.
-  void refresh_for_nested_retry(RetryReason reason);
-  // At every level, call before the result or error of the outermost statement is reported. Retries
-  // it if a view has read stale rows since refresh_within_statement().
-  void validate_earlier_views();
+  // Call between two statements of a routine. Moves a final run, or an empty speculative one that
+  // has waited, to this node's latest snapshot. Existing views keep theirs. Returns false if the
+  // snapshot stays. With `replaces_catalog`, the caller then uses the new snapshot's catalog.
+  [[nodiscard]] bool refresh_within_statement(bool has_slept, bool replaces_catalog);
+  // Whether another transaction has changed the row `key` since the innermost view's snapshot, and
+  // before the transaction's.
+  [[nodiscard]] bool has_newer_version(std::string_view key) const;
   // Whether this node's latest snapshot has changed a read that is still to be validated.
   [[nodiscard]] bool has_stale_reads();
   // Above READ COMMITTED: whether a query has followed a grant that the snapshot precedes. Its
   // reads then need a validation, however recent the snapshot was.
   [[nodiscard]] bool has_reads_after_grant() const;
-  // At every level, retries the statement if what it has read after a grant lacks the commit of an
-  // earlier holder. The retry keeps the locks.
+  // Above READ COMMITTED, retries the statement if what it has read after a grant lacks the commit
+  // of an earlier holder. The retry keeps the locks.
   void validate_reads_after_grants();
   // Call before a plan with SKIP LOCKED reads. Returns the intent with which its search sees the
   // earlier holders of what the transaction has locked or written. May wait, and retry the
   // statement.
   [[nodiscard]] ReadIntent prepare_skipping_search();
-  // Whether the statement has read under a lock since lock_statement_writes().
-  [[nodiscard]] bool has_unvalidated_reads() const;
 
   // Enclose an execution that the sequencer could repeat. The first returns no_command, and the
   // second is then not called, if the transaction cannot be replayed.
@@ -326,6 +335,7 @@ class Transaction {
  private:
   friend class BulkInserter;
   friend class CatalogMerge;
+  friend class MovedRows;
   friend class ReadView;
   friend class ReportCommit;
   friend class SourceReadScope;

@@ -2,7 +2,6 @@
 
 // The state behind Transaction and Cursor, for the files that implement them.
 
-#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,33 +21,20 @@
 
 namespace quorate {
 
-// What views go on to read from `original` after their statement has left it, although it may lack
-// commits that they must see. `later` has those commits.
-struct UnvalidatedViewReads : DetachedReadSet {
-  std::shared_ptr<const Snapshot> original;
-  std::shared_ptr<const Snapshot> later;
-  // Receives the reads too, and replaces `reads` after the statement.
-  ReadSet* successor = nullptr;
-};
-
 // What a transaction has once its level has been READ COMMITTED.
 struct ReadCommittedState {
   explicit ReadCommittedState(const WriteBuffer& writes)
-      : write_reads(writes), locked_reads(writes), write_deadlines(writes) {
-    locked_reads.set_copy(write_reads);
-  }
+      : write_reads(writes), write_deadlines(writes) {}
 
   // What the running statement's writes depend on, until they are locked.
   ReadSet write_reads;
-  // Those of them that a view has read under a lock whose grant follows its snapshot.
-  ReadSet locked_reads;
-  // The deadlines in both sets, except those that only a routine's queries have read.
+  // Its deadlines, except those that only a routine's queries have read.
   ReadSet write_deadlines;
   EarlierReads earlier_reads;
-  // Of the running statement.
-  std::list<UnvalidatedViewReads> view_reads;
-  // The writes before it were locked at the last refresh within a statement.
-  WritePosition locked_position;
+  // The speculative run has been validated, and has not begun another write.
+  bool is_run_validated = false;
+  // It has done something that its validation does not cover.
+  bool requires_final_run = false;
   // keep_snapshot() has ended the level, which no rollback to a savepoint undoes.
   bool has_kept_snapshot = false;
   // The part of query_reads that follows a schema statement.
@@ -71,12 +57,10 @@ struct Transaction::State final : RunningTransaction {
     }
     if (read_committed) [[unlikely]] {
       if (intent == ReadIntent::plain && get_view() != nullptr && get_view()->earlier_snapshot_) {
+        read_committed->requires_final_run = true;
         return get_view()->earlier_reads_;
       }
       if (is_read_committed()) {
-        if (is_view_under_lock()) {
-          return &read_committed->locked_reads;
-        }
         return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write)
                    ? &query_reads
                    : &read_committed->write_reads;
@@ -115,8 +99,6 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] const std::shared_ptr<const Snapshot>& get_visible_snapshot(
       Visibility visibility) const {
     const ReadView* view = get_view();
-    QUORATE_ASSERT(view == nullptr || !view->precedes_lock_loss_,
-                   "a view is read after a lock of its transaction has been absent");
     return view != nullptr && view->earlier_snapshot_ && visibility != Visibility::latest
                ? view->earlier_snapshot_
                : snapshot;
@@ -134,7 +116,6 @@ struct Transaction::State final : RunningTransaction {
     query_reads.record_undone_write();
     if (read_committed) {
       read_committed->write_reads.record_undone_write();
-      read_committed->locked_reads.record_undone_write();
       read_committed->write_deadlines.record_undone_write();
     }
   }
@@ -145,28 +126,23 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool is_read_committed() const {
     return isolation_level == IsolationLevel::read_committed;
   }
-  // Locks the statement's writes so far, and retries it if their rows have changed.
-  void lock_writes();
-  // Retries the statement unless all that it has read under a lock, and all that its open cursors
-  // will read, includes the commits of that lock's earlier holders.
-  void validate_locked_reads();
-  // Does so for the selected views outside the active frames.
-  void validate_open_views(SnapshotComparison comparison,
-                           absl::FunctionRef<bool(const ReadView&)> is_selected);
-  void retry_if_changed(SnapshotComparison comparison, std::string_view encoded_reads);
-  // Moves to `latest` although views of the running statement exist. With `may_lag`, their snapshot
-  // may lack commits that were acknowledged before the statement.
-  void move_within_statement(std::shared_ptr<const Snapshot> latest, bool may_lag);
-  void validate_earlier_views();
-  // Empties ReadCommittedState::view_reads.
-  void finish_view_reads();
-  // Empties locked_reads into write_reads.
-  void finish_locked_reads();
+  // Whether the run is speculative, takes write locks, and has yet to be validated.
+  [[nodiscard]] bool is_speculating() const {
+    return statement_run == StatementRun::speculative && locks_writes && is_read_committed() &&
+           !read_committed->is_run_validated;
+  }
+  // Locks the keys of a speculative run and validates its reads, or starts its final run.
+  void validate_speculative_run(StatementValidation validation);
+  void advance_snapshot() override;
   // Empties write_reads. Only sequences and deadlines stay certified.
   void finish_write_reads(bool is_discarded);
   void validate_certified_reads(const Snapshot& latest) const;
   // Takes the place of compare_with_snapshot() at READ COMMITTED.
   void leave_snapshot(const Snapshot& latest);
+  // The part of that which validates nothing.
+  void retire_snapshot();
+  // Both continue at IsolationLevel::snapshot. The second is for a schema change.
+  void leave_read_committed();
   void keep_snapshot();
 
   [[nodiscard]] bool is_in_statement() const override { return frame != &root_frame; }
@@ -174,30 +150,20 @@ struct Transaction::State final : RunningTransaction {
   // Holds until the innermost frame ends.
   void begin_write() const { frame->is_in_write_ = true; }
   [[nodiscard]] bool is_in_write() const { return frame->is_in_write_; }
-  [[nodiscard]] bool has_statement_written() const {
-    const auto write_count = writes.get_position().write_count;
-    return is_in_statement() &&
-           (locks.has_due_write_locks() ||
-            (write_count != frame->outermost_->write_position_.write_count &&
-             !(read_committed && write_count == read_committed->locked_position.write_count)));
-  }
   // That of the innermost frame, or null.
   [[nodiscard]] const ReadView* get_view() const { return frame->view_; }
   [[nodiscard]] bool is_view_under_lock() const {
     return get_view() != nullptr &&
            (is_read_committed() ? get_view()->follows_lock_ : get_view()->lacks_grants_);
   }
-  [[nodiscard]] EffectSet get_statement_effects() const { return frame->outermost_->effects_; }
-  // A grant is a barrier, for the frame that a retry would repeat.
-  [[nodiscard]] bool has_statement_grant() const {
-    return frame->retried_->effects_.contains(Effect::lock_grant);
+  [[nodiscard]] EffectSet get_statement_effects() const override {
+    return frame->outermost_->effects_;
   }
-  [[nodiscard]] bool can_retry_nested_frame(RetryReason reason) const;
   [[nodiscard]] bool is_view_in_frame(const ReadView& view) const;
   [[nodiscard]] RetryState get_retry_state(RetryReason reason) const;
   void record_effect(Effect effect) override;
   Recovery request_retry(RetryReason reason) override;
-  [[noreturn]] void require_retry(RetryReason reason);
+  [[noreturn]] void require_retry(RetryReason reason) override;
   // An outermost frame begins.
   void begin_statement_reads();
   void detach_views();
@@ -210,6 +176,8 @@ struct Transaction::State final : RunningTransaction {
   // keys there. Throws ConflictError if another command is affected too.
   [[nodiscard]] bool replay_changed_commands(const std::shared_ptr<const Snapshot>& later);
   void record_conflict(const ConflictError& conflict);
+  // Call when the running statement has looked `read` up in the catalog of an earlier snapshot.
+  void validate_catalog_lookup(const CertifiedRead& read);
   // Whether the running statement, or an earlier one, is a schema change that can pass others.
   [[nodiscard]] bool merges_schema_changes() const;
   // Precondition: the reads hold in `latest`.

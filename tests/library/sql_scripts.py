@@ -13,6 +13,7 @@ RETRY_SETTINGS = [
     "SET quorate.force_retry = transaction",
     "SET quorate.force_retry = replay; SET quorate.replay_transactions = on",
     "SET quorate.force_retry = rows",
+    "SET quorate.force_retry = final_run; SET default_transaction_isolation = 'read committed'",
 ]
 
 

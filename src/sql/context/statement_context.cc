@@ -9,7 +9,7 @@ bool StatementContext::are_reads_current() const {
 }
 
 void StatementContext::confirm_statement() {
-  if (routine_depth != confirmed_routine_depth) {
+  if (routine_depth != 0) {
     return;
   }
   if (transaction->is_read_committed()) {

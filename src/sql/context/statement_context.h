@@ -51,8 +51,6 @@ struct StatementContext : ExecutionIdentity {
   EvaluationContext* evaluation = nullptr;
   // The routines that are running.
   std::uint32_t routine_depth = 0;
-  // Only a statement at this routine_depth is confirmed.
-  std::uint32_t confirmed_routine_depth = 0;
   // Identifies a period in which names have one meaning and their look-ups stay certified. Whatever
   // ends the period assigns zero, and the next routine assigns a new value.
   std::uint64_t resolution_epoch = 0;
@@ -78,9 +76,10 @@ struct StatementContext : ExecutionIdentity {
   bool certifies_skipping_search = false;
   // SKIP LOCKED has found no row in this run of the outermost statement.
   bool has_empty_skipping_search = false;
-  // The statement began at READ COMMITTED, and nothing that is running needs the transaction to
-  // keep its snapshot, as a plan that writes does.
+  // The statement began at READ COMMITTED.
   bool can_refresh_snapshot = false;
+  // Nothing that is running refers to `catalog` without owning it, as a utility statement does.
+  bool can_replace_catalog = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.
   bool needs_read_validation = false;
   WriteTargets write_targets;

@@ -244,13 +244,16 @@ void BulkLoader::insert_collected_rows() {
   if (storage_) {
     store_batches(0);
     wait_for_batch();
-  } else if (const auto duplicate = inserter_.insert_rows(
-                 list_segments(collected_chunks_),
-                 {.check_interrupts = context_.evaluation->check_interrupts})) {
+    return;
+  }
+  while (const auto duplicate =
+             inserter_.insert_rows(list_segments(collected_chunks_),
+                                   {.check_interrupts = context_.evaluation->check_interrupts})) {
     // The error depends on that key.
     std::ignore = context_.transaction->contains(duplicate->key, constraint_read_mode);
-    context_.transaction->get_locks().record_conflicting_key(duplicate->key);
-    throw_duplicate(collected_chunks_, *duplicate);
+    if (!context_.transaction->get_locks().wait_for_key_removal(duplicate->key)) {
+      throw_duplicate(collected_chunks_, *duplicate);
+    }
   }
 }
 

@@ -89,7 +89,7 @@ void wait_for_other_index_builds(DdlContext& ddl, const Relation& table) {
                                             AdvisoryScope::transaction, LockWaitPolicy::wait);
   if (encode_descriptor(*get_committed_catalog(ddl.context), table.oid) !=
       encode_descriptor(ddl.catalog, table.oid)) {
-    transaction.require_retry(RetryReason::changed_rows);
+    transaction.require_retry(RetryReason::changed_dependency);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "sql/executor/plan_instance.h"
+#include "sql/executor/row_recheck.h"
 #include "sql/table/partitions.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_keys.h"
@@ -12,9 +13,6 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::size_t max_batch_size = 1024;
-// A request is one log entry.
-constexpr std::size_t max_batch_key_size = std::size_t{256} << 10U;
 // Without a known limit, the parent may stop after any row, so batches start at one row.
 constexpr std::size_t batch_growth_factor = 8;
 // Workers that start within one round trip see the same free rows, so each offers this many more.
@@ -46,6 +44,15 @@ class LockOperator final : public Operator {
     unbounded_batch_size_ = 1;
     spare_candidate_count_ = initial_spare_candidate_count;
     is_input_exhausted_ = false;
+    is_final_run_ = get_transaction().get_statement_run() == StatementRun::final;
+    bound_.reset();
+    if (lock_.bound_slot && !frame.slots[*lock_.bound_slot].is_null()) {
+      bound_ = static_cast<std::size_t>(frame.slots[*lock_.bound_slot].get_integer());
+      // A sort below must keep the rows that replace those which fail their recheck.
+      if (is_final_run_) {
+        frame.slots[*lock_.bound_slot] = Value();
+      }
+    }
     input_.open();
   }
 
@@ -63,7 +70,7 @@ class LockOperator final : public Operator {
         }
       }
       row_index = locked_indexes_[next_index_++];
-    } while (is_outdated_by_own_write(row_index));
+    } while (is_outdated_by_own_write(row_index) || !load_row(row_index));
     if (!first_output_position_) {
       first_output_position_ = get_transaction().get_write_position();
     }
@@ -72,7 +79,6 @@ class LockOperator final : public Operator {
       std::ignore =
           get_transaction().contains(keys[row_index], {ReadIntent::certified, Visibility::latest});
     }
-    restore_slots(slots_, rows_.get_row(row_index).data());
     ++returned_row_count_;
     return true;
   }
@@ -80,6 +86,7 @@ class LockOperator final : public Operator {
   void reset() override {
     clear_input();
     first_output_position_.reset();
+    reloader_.reset();
   }
 
  private:
@@ -104,21 +111,30 @@ class LockOperator final : public Operator {
     });
   }
 
-  // The rows that the parent takes at most, if that is known.
-  [[nodiscard]] std::optional<std::size_t> get_bound() const {
-    if (!lock_.bound_slot || frame.slots[*lock_.bound_slot].is_null()) {
-      return std::nullopt;
+  // Assigns the slots. Returns false if a later version of the row no longer qualifies.
+  [[nodiscard]] bool load_row(std::size_t row_index) {
+    restore_slots(slots_, rows_.get_row(row_index).data());
+    bool is_changed = false;
+    for (std::size_t index = 0; is_final_run_ && index < keys_.size(); ++index) {
+      const TableReference& table = *lock_.tables[index].table;
+      const RowReloader::Result result =
+          reloader_.reload_row(instance.get_context(), *table.relation, keys_[index][row_index],
+                               {frame.slots + table.first_slot, count_row_slots(*table.relation)});
+      if (result == RowReloader::Result::deleted) {
+        return false;
+      }
+      is_changed |= result == RowReloader::Result::changed;
     }
-    return static_cast<std::size_t>(frame.slots[*lock_.bound_slot].get_integer());
+    return !is_changed || recheck_row(lock_.recheck, frame);
   }
 
   // Otherwise a query of many busy rows would restart once for each batch.
   void lock_remaining_rows() {
-    if (!get_bound() && unbounded_batch_size_ < max_batch_size) {
+    if (!bound_ && unbounded_batch_size_ < max_lock_batch_size) {
       return;
     }
     returned_row_count_ += locked_indexes_.size();
-    while (!is_exhausted() && returned_row_count_ < get_bound().value_or(SIZE_MAX)) {
+    while (!is_exhausted() && returned_row_count_ < bound_.value_or(SIZE_MAX)) {
       std::ignore = lock_next_batch();
       returned_row_count_ += locked_indexes_.size();
     }
@@ -146,12 +162,13 @@ class LockOperator final : public Operator {
   }
 
   std::size_t choose_batch_size() {
-    if (const std::optional<std::size_t> bound = get_bound()) {
-      return std::clamp<std::size_t>(*bound - std::min(*bound, returned_row_count_), 1,
-                                     max_batch_size);
+    if (bound_) {
+      return std::clamp<std::size_t>(*bound_ - std::min(*bound_, returned_row_count_), 1,
+                                     max_lock_batch_size);
     }
-    return std::exchange(unbounded_batch_size_,
-                         std::min(unbounded_batch_size_ * batch_growth_factor, max_batch_size));
+    return std::exchange(
+        unbounded_batch_size_,
+        std::min(unbounded_batch_size_ * batch_growth_factor, max_lock_batch_size));
   }
 
   // Returns false if one of its rows has changed.
@@ -160,7 +177,7 @@ class LockOperator final : public Operator {
     if (undecided_index_ == rows_.get_row_count()) {
       read_candidates(skipping_table_indexes_.empty() ? batch_size
                                                       : 2 * batch_size + spare_candidate_count_);
-      spare_candidate_count_ = std::min(4 * spare_candidate_count_, max_batch_size);
+      spare_candidate_count_ = std::min(4 * spare_candidate_count_, max_lock_batch_size);
     }
     next_index_ = 0;
     if (rows_.get_row_count() > 0 && get_transaction().is_read_committed()) {
@@ -186,7 +203,7 @@ class LockOperator final : public Operator {
     for (const auto& [table, clause] : lock_.tables) {
       if (!get_transaction().get_locks().announce_table_use(
               make_row_lock_table_key(table->relation->oid))) {
-        get_transaction().require_retry(RetryReason::changed_rows);
+        get_transaction().require_retry(RetryReason::changed_dependency);
       }
     }
   }
@@ -204,7 +221,7 @@ class LockOperator final : public Operator {
                                                               skipping_mode_);
     };
     for (std::size_t key_size = 0;
-         rows_.get_row_count() < row_count && key_size < max_batch_key_size;) {
+         rows_.get_row_count() < row_count && key_size < max_lock_batch_key_size;) {
       if (!input_.next()) {
         is_input_exhausted_ = true;
         return;
@@ -270,6 +287,10 @@ class LockOperator final : public Operator {
   std::vector<Value> last_input_row_;
   std::optional<WritePosition> first_output_position_;
   bool is_input_exhausted_ = false;
+  bool is_final_run_ = false;
+  RowReloader reloader_;
+  // The rows that the parent takes at most, if that is known.
+  std::optional<std::size_t> bound_;
   std::size_t returned_row_count_ = 0;
   std::size_t unbounded_batch_size_ = 1;
   std::size_t spare_candidate_count_ = 0;

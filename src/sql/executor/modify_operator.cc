@@ -1,9 +1,12 @@
 #include "sql/executor/plan_instance.h"
+#include "sql/executor/row_recheck.h"
 #include "sql/planner/conflict_arbiters.h"
 #include "sql/table/change_capture.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/modification_pipeline.h"
+#include "sql/table/row_locks.h"
 #include "sql/table/write_plan.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -90,14 +93,26 @@ class ModifyOperator final : public Operator {
       begin_operations();
     }
     has_changed_row_ = false;
-    input_.open();
+    is_final_run_ = instance.get_context().transaction->get_statement_run() == StatementRun::final;
+    source_ = &input_;
+    if (is_final_run_ && modify_.command != CommandKind::insert) [[unlikely]] {
+      if (!reserver_) {
+        reserver_ = std::make_unique<RowReserver>(modify_, input_node_, input_, instance);
+      }
+      source_ = reserver_.get();
+    }
+    source_->open();
   }
 
   bool next() override {
-    while (input_.next()) {
-      const auto action = std::ranges::find_if(
-          modify_.actions, [&](const ModifyAction& candidate) { return is_applicable(candidate); });
-      if (action != modify_.actions.end() && apply_action(*action)) {
+    while (source_->next()) {
+      const ModifyAction* action = source_ == &input_ ? find_action() : lock_target_row();
+      if (action != nullptr && apply_action(*action)) {
+        // The routines that receive the row may rely on the locks of its keys.
+        if (is_final_run_ && instance.get_body().calls_routine &&
+            (!is_top_level_ || !instance.get_body().outputs.empty())) [[unlikely]] {
+          lock_plan_writes(instance.get_context());
+        }
         instance.modified_row_count += is_top_level_ ? 1 : 0;
         has_changed_row_ = true;
         return true;
@@ -112,9 +127,44 @@ class ModifyOperator final : public Operator {
   void reset() override {
     pipeline_.reset();
     updated_values_.clear();
+    if (reserver_) {
+      reserver_->reset();
+      reloader_.reset();
+    }
   }
 
  private:
+  // Null if none applies to the current row.
+  const ModifyAction* find_action() {
+    const auto action = std::ranges::find_if(
+        modify_.actions, [&](const ModifyAction& candidate) { return is_applicable(candidate); });
+    return action != modify_.actions.end() ? &*action : nullptr;
+  }
+
+  // The same for the row's latest version, which it locks unless the action leaves it alone.
+  const ModifyAction* lock_target_row() {
+    const ModifyAction* action = find_action();
+    if (action == nullptr ||
+        (action->command != CommandKind::update && action->command != CommandKind::remove)) {
+      return action;
+    }
+    StatementContext& context = instance.get_context();
+    const std::string& key = reserver_->get_row_key();
+    context.transaction->get_locks().lock_written_row(key, reserver_->get_lock_mode());
+    const RowReloader::Result result = reloader_.reload_row(context, *modify_.table, key, old_row_);
+    if (result == RowReloader::Result::unchanged) {
+      return action;
+    }
+    if (result == RowReloader::Result::deleted || !recheck_row(modify_.recheck, frame)) {
+      if (modify_.command != CommandKind::merge) {
+        return nullptr;
+      }
+      // The source row no longer has a match.
+      std::ranges::fill(old_row_, Value());
+    }
+    return find_action();
+  }
+
   void require_replica_identity(ChangeKind kind) {
     if (modify_.write_plan->capture != nullptr) {
       modify_.write_plan->capture->require_identity(kind);
@@ -291,6 +341,12 @@ class ModifyOperator final : public Operator {
   // The statement may reach a row that it has already changed.
   bool may_repeat_rows_;
   bool has_changed_row_ = false;
+  bool is_final_run_ = false;
+  // Null until a final run changes existing rows.
+  std::unique_ptr<RowReserver> reserver_;
+  RowReloader reloader_;
+  // One of input_ and reserver_.
+  Operator* source_ = nullptr;
   std::optional<ModificationPipeline> pipeline_;
   // Those of the current action.
   const ExpressionList* new_row_policies_ = nullptr;

@@ -9,6 +9,7 @@
 #include "sql/executor/parallel_scan.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/expression/constant_folding.h"
+#include "sql/table/row_locks.h"
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
@@ -189,9 +190,6 @@ bool PlanInstance::next() {
     context_->transaction->require_certification();
   }
   if (state_ == State::not_started) {
-    // The writes of a plan are validated from the snapshot that it reads.
-    const ScopedAssignment pinned_snapshot(context_->can_refresh_snapshot,
-                                           context_->can_refresh_snapshot && !is_writing_);
     for (const ExpressionPtr& part : body_.constant_parts) {
       evaluate_constant_parts(*part, frame);
     }
@@ -249,6 +247,7 @@ bool PlanInstance::has_source_scan() const {
 }
 
 void PlanInstance::run_to_completion() {
+  std::optional<PlanLockScope> lock_scope(std::in_place, *context_->transaction);
   LongWriteScope long_write(*this);
   if (!skip_locked_slots.empty()) {
     skip_locked_intent = context_->transaction->prepare_skipping_search();
@@ -279,6 +278,7 @@ void PlanInstance::run_to_completion() {
   }
   long_write.finish_scans();
   modifications.finish_statement(*context_);
+  lock_scope.reset();
   context_->confirm_statement();
 }
 

@@ -33,7 +33,7 @@ class ExpressionWalker {
   void operator()(WindowNode& node) { walk_all(node.partition_keys, node.order_keys, node.calls); }
   void operator()(SetFunctionNode& node) { walk(node.calls); }
   void operator()(ModifyNode& node) {
-    walk_all(node.actions, node.conflict_view_conditions);
+    walk_all(node.actions, node.conflict_view_conditions, node.recheck);
     if (node.conflict_action) {
       walk(*node.conflict_action);
     }
@@ -41,7 +41,7 @@ class ExpressionWalker {
   void operator()(SingleRowNode&) {}
   void operator()(WorkTableScanNode&) {}
   void operator()(CommonTableScanNode&) {}
-  void operator()(LockNode&) {}
+  void operator()(LockNode& node) { walk(node.recheck); }
 
  private:
   void walk_all(auto&... parts) { (walk(parts), ...); }
@@ -57,6 +57,7 @@ class ExpressionWalker {
     }
   }
   void walk(Assignment& assignment) { walk(assignment.expression); }
+  void walk(RecheckStep& step) { walk_all(step.assignments, step.conditions); }
   void walk(SortKey& key) { walk(key.expression); }
   void walk(KeyValue& key) { walk(key.expression); }
   void walk(AggregateCall& call) { walk_all(call.arguments, call.filter, call.order_keys); }

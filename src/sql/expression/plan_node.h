@@ -344,11 +344,22 @@ struct SetFunctionNode {
   std::optional<Slot> ordinality_slot;
 };
 
+// Repeats one node's work for a joined row, after a locked table's part of that row has been
+// replaced by a later version. The other tables' parts stay.
+struct RecheckStep {
+  std::vector<Assignment> assignments;
+  ExpressionList conditions;
+  // For a left join: if a condition fails, these become NULL. Otherwise the row is skipped.
+  std::vector<Slot> nullable_slots;
+};
+
 // FOR UPDATE and FOR SHARE.
 struct LockNode {
   std::vector<LockedTable> tables;
   // See LimitNode.
   std::optional<Slot> bound_slot;
+  // Physical.
+  std::vector<RecheckStep> recheck;
 };
 
 struct ModifyAction {
@@ -389,6 +400,8 @@ struct ModifyNode {
   ConflictTarget conflict_target;
   // Those of the views that ON CONFLICT DO UPDATE writes through. The old row must satisfy them.
   ExpressionList conflict_view_conditions;
+  // Physical.
+  std::vector<RecheckStep> recheck;
 };
 
 using NodeDetails =

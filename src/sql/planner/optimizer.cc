@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/predicates.h"
+#include "sql/planner/recheck_steps.h"
 #include "sql/planner/substitution.h"
 
 namespace quorate::sql {
@@ -538,6 +539,11 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
     return condition.slots.get_intersection(node.produced_slots).is_subset_of(passing_slots) &&
            !can_distinguish_equal_values(condition, inexact_slots);
   });
+  if (auto* lock = std::get_if<LockNode>(&details)) {
+    lock->recheck = list_recheck_steps(*lock, *child, pushed);
+  } else if (auto* modify = std::get_if<ModifyNode>(&details)) {
+    modify->recheck = list_recheck_steps(*modify, *child);
+  }
   const PlannedNode input = optimize(child, std::move(pushed), child_request);
   Estimate estimate = input.node->estimate;
   estimate.row_count = scale_row_count(estimate.row_count, row_count_factor);

@@ -58,6 +58,11 @@ SqlError convert_error(const TransactionError& error) {
   return {static_cast<SqlState>(pack_sqlstate(error.get_sqlstate())), error.what()};
 }
 
+bool has_lock_timeout(const Transaction& transaction) {
+  const TransactionClient* client = transaction.get_client();
+  return client != nullptr && client->get_lock_timeout() > Duration::zero();
+}
+
 }  // namespace
 
 void append_error_context(SqlError& error, std::string_view line) {
@@ -137,26 +142,29 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     reject_undone_values(SchemaSession::from_context(context).first_freed_oid);
   }
   transaction_end_.reset();
-  const ScopedAssignment pinned_snapshot(
-      context.can_refresh_snapshot,
-      context.can_refresh_snapshot && routine.volatility != Volatility::immutable);
-  wait_behavior_ =
-      routine_->wait_behavior | (caller_ != nullptr ? caller_->wait_behavior_ : WaitBehavior());
-  if (routine_->wait_behavior.is_observable()) [[unlikely]] {
-    // The settings and handlers of the routine do not apply to the earlier writes of its caller.
-    refresh_snapshot(/*is_wait_boundary=*/routine_->sets_lock_timeout);
+  const ScopedAssignment pinned_catalog(
+      context.can_replace_catalog,
+      context.can_replace_catalog && routine.volatility != Volatility::immutable);
+  // The routine's settings and handlers apply to the waits of its own writes, and to no others.
+  if (routine_->sets_lock_timeout || routine_->handles_deadlock ||
+      (routine_->handles_lock_timeout && has_lock_timeout(*context.transaction))) [[unlikely]] {
+    context.transaction->require_write_locks();
   }
+  const auto lock_unchanged_rows = [&] {
+    if (routine_->sets_lock_timeout) [[unlikely]] {
+      context.transaction->get_locks().lock_unchanged_rows();
+    }
+  };
+  lock_unchanged_rows();
   if (!runtime_->host->has_own_settings(routine)) [[likely]] {
     allows_transaction_end_ = allows_transaction_end;
     run_with_handlers();
     return transaction_end_;
   }
 
-  run_as_routine(*runtime_, routine, [this] {
+  run_as_routine(*runtime_, routine, [&] {
     run_with_handlers();
-    if (routine_->sets_lock_timeout) {
-      refresh_snapshot(/*is_wait_boundary=*/true);
-    }
+    lock_unchanged_rows();
   });
   return std::nullopt;
 }
@@ -219,16 +227,10 @@ void Activation::run_instructions() {
   }
 }
 
-void Activation::refresh_snapshot(bool is_wait_boundary) {
-  if (context_->can_refresh_snapshot && is_volatile_ &&
-      runtime_->host->refresh_snapshot(wait_behavior_, is_wait_boundary)) [[unlikely]] {
-    return;
-  }
-  if (is_wait_boundary && routine_->sets_lock_timeout) {
-    context_->transaction->get_locks().lock_due_writes();
-  }
-  if (has_looped_ && is_volatile_) {
-    runtime_->host->retry_if_polling();
+void Activation::refresh_snapshot() {
+  // A write checks its keys and stores them in one snapshot, and may compute an index key between.
+  if (context_->can_refresh_snapshot && is_volatile_ && !is_in_stored_expression_) [[unlikely]] {
+    runtime_->host->refresh_snapshot(has_looped_);
   }
 }
 
@@ -315,8 +317,6 @@ void Activation::execute(const instructions::JumpUnless& jump) {
 }
 
 void Activation::execute(const instructions::EnterBlock& block) {
-  // Writes that are still unlocked would keep the snapshot from moving within the block.
-  refresh_snapshot();
   scopes_.push_back({ProtectedBlock{&block, runtime_->host->create_savepoint()}});
 }
 

@@ -94,7 +94,7 @@ class Activation {
   void run_with_handlers();
   void run_instructions();
   // Call before planning a statement, or an expression that reads rows. See RoutineHost.
-  void refresh_snapshot(bool is_wait_boundary = false);
+  void refresh_snapshot();
   // Rolls back to the innermost block that handles `error`, and moves to that handler.
   [[nodiscard]] bool try_enter_handler(const SqlError& error);
   // undone_labels.cc: throws 55P04 if a value has a type or label that a rollback has removed.
@@ -202,8 +202,6 @@ class Activation {
   Address address_ = 0;
   Address next_address_ = 0;
   bool is_volatile_;
-  // Includes that of its callers.
-  WaitBehavior wait_behavior_;
   bool has_looped_ = false;
   bool is_running_ = false;
   bool allows_transaction_end_ = false;

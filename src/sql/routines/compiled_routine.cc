@@ -87,22 +87,20 @@ ResolvedFunction make_transition_function(const Relation& table) {
           .overload = &definition};
 }
 
-// The fragments that call a function whose name starts with one of `prefixes`.
-std::vector<FragmentIndex> list_calling_fragments(
-    const Program& program, std::initializer_list<std::string_view> prefixes) {
-  std::vector<FragmentIndex> indexes;
-  for (FragmentIndex index = 0; index < program.fragments.size(); ++index) {
-    visit_nodes(*program.fragments[index].parsed.node, [&](const Node& node) {
-      if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+// Whether it calls a function whose name starts with one of `prefixes`.
+bool calls_function(const Program& program, std::initializer_list<std::string_view> prefixes) {
+  bool is_found = false;
+  for (const SqlFragment& fragment : program.fragments) {
+    visit_nodes(*fragment.parsed.node, [&](const Node& node) {
+      is_found |=
+          node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
           std::ranges::any_of(prefixes, [&](std::string_view prefix) {
             return get_string(*QUORATE_NODES(*node.func_call, funcname).back()).starts_with(prefix);
-          })) {
-        indexes.push_back(index);
-      }
+          });
       return true;
     });
   }
-  return indexes;
+  return is_found;
 }
 
 bool has_handler(const Program& program, SqlState condition) {
@@ -132,23 +130,18 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
           : fmt::format(
                 "PL/pgSQL function {}{}", routine.name,
                 routine.oid != 0 ? routine.format_input_types(context.evaluation->catalog) : "");
+  bool calls_waiting_function = false;
   if (routine.volatility == Volatility::volatile_call) {
-    sleeping_fragments = list_calling_fragments(program, {"pg_sleep"});
-    // A session's advisory lock prevents a retry of the transaction, and its release that of the
-    // statement, so the writes around them must be locked.
-    const std::vector<FragmentIndex> locking_fragments = list_calling_fragments(
-        program, {"pg_advisory_lock", "pg_try_advisory_lock", "pg_advisory_unlock"});
+    calls_waiting_function = calls_function(
+        program, {"pg_sleep", "pg_advisory_lock", "pg_try_advisory_lock", "pg_advisory_unlock"});
     sets_lock_timeout = std::ranges::any_of(routine.settings, [](const auto& setting) {
       return convert_to_lower_case(setting.first) == "lock_timeout";
     });
-    wait_behavior = {.controls_waits = sets_lock_timeout || !sleeping_fragments.empty(),
-                     .handles_lock_timeout = has_handler(program, SqlState::lock_not_available),
-                     .handles_deadlock = has_handler(program, SqlState::deadlock_detected),
-                     .uses_session_lock = !locking_fragments.empty()};
-    std::ranges::copy(locking_fragments, std::back_inserter(sleeping_fragments));
-    std::ranges::sort(sleeping_fragments);
+    handles_lock_timeout = has_handler(program, SqlState::lock_not_available);
+    handles_deadlock = has_handler(program, SqlState::deadlock_detected);
   }
-  is_replayable = !wait_behavior.is_observable() && has_replayable_settings(routine);
+  is_replayable = !calls_waiting_function && !sets_lock_timeout && !handles_lock_timeout &&
+                  !handles_deadlock && has_replayable_settings(routine);
   for (VariableIndex index = 0; const RoutineParameter& parameter : routine.parameters) {
     if (parameter.is_input() || routine.is_procedure) {
       argument_variables.push_back(index);

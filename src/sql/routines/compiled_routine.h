@@ -54,10 +54,9 @@ class CompiledRoutine {
   std::string description;
   decltype(StatementVariables::tables) transition_tables;
   // These three are set only for a volatile routine.
-  WaitBehavior wait_behavior;
   bool sets_lock_timeout = false;
-  // They call pg_sleep, or take or release a session's advisory lock.
-  std::vector<FragmentIndex> sleeping_fragments;
+  bool handles_lock_timeout = false;
+  bool handles_deadlock = false;
   // False if a replay would not reproduce its waits or its settings.
   bool is_replayable = false;
   // Set for a RETURN or BEGIN ATOMIC body, except while it is created.

@@ -55,7 +55,7 @@ void RoutineRuntime::check_domain_value(const Value& value, Oid domain_oid) {
   // Checks that cast to other domains can take exponential time for one value.
   context.check_interrupts();
   // The caller may be planning a statement.
-  const ScopedAssignment pinned_snapshot(context.can_refresh_snapshot, false);
+  const ScopedAssignment pinned_catalog(context.can_replace_catalog, false);
   const boost::local_shared_ptr<BoundDomain> bound = load_domain(domain_oid, context);
   const Domain& domain = bound->domain;
   const auto throw_violation = [&](SqlError error, const std::string& constraint_name) {

@@ -13,25 +13,6 @@
 
 namespace quorate::sql {
 
-// How a volatile routine can observe when its statements take snapshots and lock their writes.
-struct WaitBehavior {
-  // It calls pg_sleep, or has a SET lock_timeout clause.
-  bool controls_waits = false;
-  bool handles_lock_timeout = false;
-  bool handles_deadlock = false;
-  bool uses_session_lock = false;
-
-  [[nodiscard]] bool is_observable() const {
-    return controls_waits || handles_lock_timeout || handles_deadlock || uses_session_lock;
-  }
-  friend WaitBehavior operator|(WaitBehavior left, WaitBehavior right) {
-    return {left.controls_waits || right.controls_waits,
-            left.handles_lock_timeout || right.handles_lock_timeout,
-            left.handles_deadlock || right.handles_deadlock,
-            left.uses_session_lock || right.uses_session_lock};
-  }
-};
-
 // What routines need from a client's session, or from its substitute in work without one.
 class RoutineHost {
  public:
@@ -49,7 +30,7 @@ class RoutineHost {
   virtual ~RoutineHost() = default;
 
   // Throws unless the context may call a routine. No routine is running.
-  virtual void begin_outermost_call() = 0;
+  virtual void begin_outermost_call() {}
   [[nodiscard]] virtual SessionImage capture_session() const = 0;
   [[nodiscard]] virtual const Settings& get_settings() const = 0;
   // Calls `run_body` with the settings of `routine`, and the search path of the current role.
@@ -62,17 +43,9 @@ class RoutineHost {
   virtual void send_notice(NoticeLevel level, const SqlError& notice) = 0;
 
   // Call before a volatile routine plans a statement, if context.can_refresh_snapshot. Moves the
-  // transaction to a new snapshot if that is due.
-  // With `is_wait_boundary`, it is: the statement sleeps or uses a session's advisory lock, or
-  // lock_timeout is about to change.
-  // Returns false if the snapshot cannot move now.
-  virtual bool refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) = 0;
-  // Takes its place in a loop if the snapshot cannot move. Retries the calling statement if the
-  // loop seems to wait for a commit that has happened.
-  virtual void retry_if_polling() = 0;
-  // Calls `action`, which runs the writing plan of such a statement. If every statement takes a new
-  // snapshot, it also locks the writes, and calls `action` again if their rows have changed.
-  virtual void run_write(absl::FunctionRef<void()> action) = 0;
+  // transaction to a new snapshot. If it cannot, and the routine `has_looped` and seems to wait for
+  // a commit that has happened, it retries the calling statement.
+  virtual void refresh_snapshot([[maybe_unused]] bool has_looped) {}
 
   // Returns the function that rolls back to it.
   [[nodiscard]] virtual std::function<void()> create_savepoint() = 0;

@@ -50,7 +50,7 @@ PreparedPointer Activation::prepare_fragment(FragmentIndex fragment, bool allows
 
 PreparedPointer Activation::prepare_expression(FragmentIndex fragment) {
   PreparedPointer prepared = prepare_fragment(fragment, /*allows_expression=*/true);
-  if ((context_->can_refresh_snapshot || has_looped_) &&
+  if (context_->can_refresh_snapshot &&
       (prepared->expression == nullptr || prepared->expression->calls_routine)) [[unlikely]] {
     refresh_snapshot();
     prepared = prepare_fragment(fragment, /*allows_expression=*/true);

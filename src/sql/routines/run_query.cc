@@ -33,7 +33,7 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   const auto visit_fragment = [&](const SqlFragment& fragment, std::span<const Value> values,
                                   const auto& prepare) {
     try {
-      refresh_snapshot(std::ranges::binary_search(routine_->sleeping_fragments, query.fragment));
+      refresh_snapshot();
       const PreparedPointer prepared = prepare();
       visit_statement({fragment, prepared, collect_parameters(*prepared, values)});
     } catch (SqlError& error) {

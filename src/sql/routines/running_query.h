@@ -2,8 +2,6 @@
 
 #include <optional>
 
-#include <absl/container/inlined_vector.h>
-
 #include "sql/executor/execution.h"
 #include "sql/routines/prepared_fragment.h"
 #include "sql/routines/value_conversion.h"
@@ -31,16 +29,8 @@ class RunningQuery {
   [[nodiscard]] std::uint64_t get_row_count() const { return execution_->get_row_count(); }
 
  private:
-  void open_execution(std::span<const Value> parameters, bool is_volatile);
-  [[nodiscard]] bool advance_execution();
-  // Completes a writing plan, and moves to its first row.
-  [[nodiscard]] bool run_writing_plan();
-
   RoutineRuntime& runtime_;
   PreparedPointer prepared_;
-  std::uint64_t max_row_count_;
-  // Of a writing plan, until it has run.
-  absl::InlinedVector<Value, 8> parameters_;
   std::optional<ReadView> view_;
   std::optional<Execution> execution_;
 };

@@ -28,7 +28,7 @@ namespace {
 void lock_changed_table(Transaction& transaction, const Relation& table, LockMode mode) try {
   lock_table(transaction, table, mode);
 } catch (const ConflictError&) {
-  transaction.request_retry(RetryReason::changed_rows);
+  transaction.request_retry(RetryReason::changed_dependency);
   throw;
 }
 

@@ -94,8 +94,9 @@ class ClientChannel {
   // Appends whole messages that retract_output() returned.
   virtual void restore_output(std::string_view messages) = 0;
 
-  // Sending rows or notices does not flush less output than this.
-  std::size_t min_flush_size = 0;
+  // If not null, sending rows or notices flushes this many bytes only if it returns true. It may
+  // throw.
+  const absl::FunctionRef<bool(std::size_t)>* may_flush = nullptr;
   // The session keeps it equal to its client_encoding. Null for UTF-8.
   const TextEncoding* text_encoding = nullptr;
 };

@@ -9,6 +9,7 @@
 #include "common/codec.h"
 #include "common/mutation.h"
 #include "locking/lock_messages.h"
+#include "sql/table/key_owner.h"
 #include "sql/table/row_codec.h"
 #include "transaction/errors.h"
 
@@ -118,18 +119,6 @@ bool may_depend_on_snapshot(const SqlError& error) {
   constexpr std::array independent_classes = {"08", "25", "3B", "40", "53", "57"};
   return std::ranges::count(independent_classes, get_error_class(error)) == 0 ||
          error.routine == "exec_stmt_raise";
-}
-
-KeyOwner find_key_owner(const Catalog& catalog, std::string_view& key) {
-  const StorageId storage_id = key.empty() ? StorageId() : read_storage_prefix(key);
-  for (const auto& [oid, relation] : catalog.get_relations()) {
-    for (const Index& index : relation->indexes) {
-      if (storage_id && index.storage_id == storage_id) {
-        return {relation.get(), &index};
-      }
-    }
-  }
-  return {};
 }
 
 }  // namespace quorate::sql

@@ -20,12 +20,4 @@ namespace quorate::sql {
 // False only for the errors that neither rows nor the catalog can have caused.
 [[nodiscard]] bool may_depend_on_snapshot(const SqlError& error);
 
-struct KeyOwner {
-  const Relation* table = nullptr;
-  const Index* index = nullptr;
-};
-
-// Consumes the index's prefix from `key`. Both pointers are null if `catalog` has no such index.
-[[nodiscard]] KeyOwner find_key_owner(const Catalog& catalog, std::string_view& key);
-
 }  // namespace quorate::sql

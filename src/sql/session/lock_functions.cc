@@ -10,6 +10,7 @@
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/system/virtual_table.h"
+#include "sql/table/key_owner.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {

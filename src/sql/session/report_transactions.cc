@@ -3,6 +3,7 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/session/error_mapping.h"
+#include "sql/table/key_owner.h"
 #include "transaction/source_reads.h"
 
 namespace quorate::sql {

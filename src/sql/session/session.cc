@@ -125,6 +125,10 @@ void Session::State::replace_prepared_statement(std::string_view name,
 
 void Session::State::record_effect(Effect effect) {
   if (Transaction* attempt = transaction.find_attempt()) {
+    // Neither permits a retry of the transaction, which unlocked writes rely on.
+    if (effect == Effect::session_lock || effect == Effect::external) {
+      attempt->require_write_locks();
+    }
     if (effect == Effect::sequence_assignment) {
       transaction.confirm_login(/*is_for_write=*/true);
       // No retry is possible afterwards, so later reads should follow the grants too.

@@ -141,6 +141,9 @@ Value set_config(const FunctionCall& call) {
 }
 
 Value sleep_seconds(const FunctionCall& call) {
+  if (auto* session = call.context.find_service<SessionState>()) {
+    session->routine_snapshots.prepare_sleep();
+  }
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
   while (true) {
     call.context.check_interrupts();

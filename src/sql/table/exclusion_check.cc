@@ -64,8 +64,30 @@ std::optional<Row> ExclusionCheck::find_conflicting_row(std::span<const Value> r
   if (!group_key) {
     return std::nullopt;
   }
+  TransactionLocks& locks = context.transaction->get_locks();
+  // COPY has no view. It locks all its groups at its end, with one request.
+  const bool locks_group = locks.is_locking_run() && context.transaction->is_in_query();
+  const std::uint64_t lock_position = locks.get_position();
+  std::string row_key;
+  std::optional<Row> other_row;
+  do {
+    if (locks_group) {
+      locks.lock_new_keys({&*group_key, 1}, LockMode::exclusive);
+    }
+    other_row = search_group(*group_key, row, own_row_key, row_key, context);
+    if (other_row && locks_group) {
+      locks.release_locks_after(lock_position);
+    }
+  } while (other_row && locks.wait_for_key_removal(row_key));
+  return other_row;
+}
+
+std::optional<Row> ExclusionCheck::search_group(const std::string& group_key,
+                                                std::span<const Value> row,
+                                                std::string_view own_row_key, std::string& row_key,
+                                                StatementContext& context) const {
   Transaction& transaction = *context.transaction;
-  const std::string group_end = get_prefix_end(*group_key);
+  const std::string group_end = get_prefix_end(group_key);
   const std::string row_prefix = make_storage_prefix(table_->get_clustered_index().storage_id);
   std::string entry_key;
   encoder_.encode_key(entry_key, row, {}, *context.evaluation);
@@ -74,20 +96,18 @@ std::optional<Row> ExclusionCheck::find_conflicting_row(std::span<const Value> r
   // No entry from this key on can conflict, whatever other writers do.
   std::string search_end = group_end;
   for (const auto& [range, direction] :
-       {std::pair(KeyRange{*group_key, entry_key}, ScanDirection::reverse),
+       {std::pair(KeyRange{group_key, entry_key}, ScanDirection::reverse),
         std::pair(KeyRange{entry_key, group_end}, ScanDirection::forward)}) {
     for (Cursor cursor = transaction.scan(range, direction, constraint_read_mode); cursor.next();) {
       context.check_interrupts();
-      const std::string row_key =
-          row_prefix +
-          std::string(get_clustered_key(get_index(), cursor.get_key(), cursor.get_value()));
+      row_key = row_prefix +
+                std::string(get_clustered_key(get_index(), cursor.get_key(), cursor.get_value()));
       if (row_key == own_row_key ||
           !transaction.get(row_key, value, {ReadIntent::uncertified, Visibility::latest})) {
         continue;
       }
       decoder_.decode_row(row_key, value, other_row);
       if (are_conflicting(row, other_row, *context.evaluation)) {
-        transaction.get_locks().record_conflicting_key(row_key);
         return other_row;
       }
       if (checks_only_neighbors_) {
@@ -101,9 +121,9 @@ std::optional<Row> ExclusionCheck::find_conflicting_row(std::span<const Value> r
   if (WriteDependencies* dependencies = transaction.get_locks().find_write_dependencies()) {
     // A range that reaches past its successor in the index overlaps that too.
     if (checks_only_neighbors_) {
-      dependencies->add_predecessor_search({*group_key, entry_key});
+      dependencies->add_predecessor_search({group_key, entry_key});
     }
-    dependencies->add_guarded_search({checks_only_neighbors_ ? entry_key : *group_key, search_end});
+    dependencies->add_guarded_search({checks_only_neighbors_ ? entry_key : group_key, search_end});
   }
   return std::nullopt;
 }

@@ -28,6 +28,11 @@ class ExclusionCheck {
   [[nodiscard]] const Index& get_index() const { return encoder_.get_index(); }
 
  private:
+  // The search of find_conflicting_row(), which assigns the row's key to `row_key`.
+  [[nodiscard]] std::optional<Row> search_group(const std::string& group_key,
+                                                std::span<const Value> row,
+                                                std::string_view own_row_key, std::string& row_key,
+                                                StatementContext& context) const;
   // Nullopt if the row can conflict with none.
   [[nodiscard]] std::optional<std::string> encode_group_key(std::span<const Value> row,
                                                             EvaluationContext& context) const;

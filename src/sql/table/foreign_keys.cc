@@ -14,6 +14,7 @@
 #include "sql/table/index_entry.h"
 #include "sql/table/index_text_rules.h"
 #include "sql/table/pending_change_wait.h"
+#include "sql/table/row_locks.h"
 #include "sql/table/table_keys.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
@@ -116,6 +117,12 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   return true;
 }
 
+// Whether a final run has yet to lock a parent or a child that it has found.
+bool has_required_locks(Transaction& transaction) {
+  return is_locking_run(transaction) &&
+         transaction.get_locks().find_write_dependencies()->has_required_locks();
+}
+
 // A row of a unique index loses its entry to another one that now has the same key.
 bool may_lack_rows(const IndexEntryEncoder& encoder, const Catalog& catalog) {
   const Index& index = encoder.get_index();
@@ -151,12 +158,6 @@ class ChildFinder {
     cursor.seek(*context.transaction, {.equal_prefix = prefix}, ScanDirection::forward,
                 constraint_read_mode);
     Row row(foreign_key_.child->columns.size());
-    const auto references_key = [&] {
-      return std::ranges::equal(foreign_key_.constraint->columns, key,
-                                [&](ColumnIndex column, const Value& value) {
-                                  return are_values_equal(row[column], value);
-                                });
-    };
     // An entry over a routine may be stale, or one of several for its row.
     const auto try_fetch_row = [&] {
       return cursor.try_fetch_matching_row(row, *entry_encoder_, *context.evaluation);
@@ -168,11 +169,11 @@ class ChildFinder {
       if (entry_encoder_ && (visited_keys.contains(cursor.get_row_key()) || !try_fetch_row())) {
         continue;
       }
-      const bool is_child = references_key();
+      const bool is_child = references_key(row, key);
       if (is_child && !visit(row)) {
         return;
       }
-      if (is_child && entry_encoder_ && try_fetch_row() && references_key()) {
+      if (is_child && entry_encoder_ && try_fetch_row() && references_key(row, key)) {
         visited_keys.emplace(cursor.get_row_key());
       }
       // The index lacks a column of the key, so the row can become a child with the same entry.
@@ -185,7 +186,45 @@ class ChildFinder {
     }
   }
 
+  // The same for a final run, which first locks the children with one request. `visit` may move the
+  // transaction's snapshot, so it runs after the search.
+  void visit_locked_children(const Row& key, LockMode mode, StatementContext& context,
+                             absl::FunctionRef<bool(const Row&)> visit) const {
+    const Relation& table = *foreign_key_.child;
+    WriteDependencies* dependencies = context.transaction->get_locks().find_write_dependencies();
+    EventQueue children;
+    const auto add_child = [&](const Row& row) {
+      ForeignKeyEvent child{.kind = EventKind::missing_parent, .foreign_key = &foreign_key_};
+      encode_row_key(child.child_row_key, table, row);
+      if (dependencies != nullptr) {
+        dependencies->require_lock(child.child_row_key, mode);
+      }
+      children.push_event(child, context);
+      return true;
+    };
+    for (visit_children(key, context, add_child); has_required_locks(*context.transaction);
+         visit_children(key, context, add_child)) {
+      lock_plan_writes(context);
+      children = {};
+    }
+    Row row(table.columns.size());
+    while (const std::optional<ForeignKeyEvent> child = children.pop_event()) {
+      context.check_interrupts();
+      if (read_latest_row(context, table, child->child_row_key, row) && references_key(row, key) &&
+          !visit(row)) {
+        return;
+      }
+    }
+  }
+
  private:
+  [[nodiscard]] bool references_key(const Row& row, const Row& key) const {
+    return std::ranges::equal(foreign_key_.constraint->columns, key,
+                              [&](ColumnIndex column, const Value& value) {
+                                return are_values_equal(row[column], value);
+                              });
+  }
+
   const Index& choose_index(StatementContext& context) {
     const std::vector<ColumnIndex>& columns = foreign_key_.constraint->columns;
     const Index* best_index = &foreign_key_.child->get_clustered_index();
@@ -240,8 +279,7 @@ ReferentialAction get_action(const ForeignKeyEvent& event) {
   }
 }
 
-// Returns the referencing row that violates the constraint now, if any.
-std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& context) {
+std::optional<Row> search_orphan(const ForeignKeyEvent& event, StatementContext& context) {
   const ForeignKey& foreign_key = *event.foreign_key;
   Transaction& transaction = *context.transaction;
   std::optional<Row> orphan;
@@ -267,15 +305,22 @@ std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& c
   return orphan;
 }
 
+// Returns the referencing row that violates the constraint now, if any.
+std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& context) {
+  std::optional<Row> orphan = search_orphan(event, context);
+  for (; !orphan && has_required_locks(*context.transaction);
+       orphan = search_orphan(event, context)) {
+    lock_plan_writes(context);
+  }
+  return orphan;
+}
+
 [[noreturn]] void throw_orphan(const ForeignKeyEvent& event, const Row& orphan,
                                StatementContext& context) {
   const ForeignKey& foreign_key = *event.foreign_key;
   if (event.kind == EventKind::missing_parent) {
     throw_missing_parent(foreign_key, orphan, context);
   }
-  std::string child_row_key;
-  encode_row_key(child_row_key, *foreign_key.child, orphan);
-  context.transaction->get_locks().record_conflicting_key(child_row_key);
   const Constraint& constraint = *foreign_key.constraint;
   throw_violation(
       context, *foreign_key.child,
@@ -289,6 +334,17 @@ std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& c
                              foreign_key.child->name),
        .constraint_name = constraint.name,
        .shown_table = foreign_key.parent});
+}
+
+void check_event(const ForeignKeyEvent& event, StatementContext& context) {
+  while (const std::optional<Row> orphan = find_orphan(event, context)) {
+    std::string child_row_key;
+    encode_row_key(child_row_key, *event.foreign_key->child, *orphan);
+    if (event.kind == EventKind::missing_parent ||
+        !context.transaction->get_locks().wait_for_key_removal(child_row_key)) {
+      throw_orphan(event, *orphan, context);
+    }
+  }
 }
 
 // The schema may change before the commit, so the check resolves the constraint again.
@@ -307,17 +363,9 @@ void defer_check(ForeignKeyEvent event, SchemaSession& session) {
     }
     const ForeignKey foreign_key(*context.catalog, *child, *constraint);
     event.foreign_key = &foreign_key;
-    if (const std::optional<Row> orphan = find_orphan(event, context)) {
-      throw_orphan(event, *orphan, context);
-    }
+    check_event(event, context);
   };
   session.defer_check({constraint_oid, written_oid, std::move(run_check)});
-}
-
-void check_event(const ForeignKeyEvent& event, StatementContext& context) {
-  if (const std::optional<Row> orphan = find_orphan(event, context)) {
-    throw_orphan(event, *orphan, context);
-  }
 }
 
 // Passes the deferred ones of `events` to the transaction, and returns the others. No trigger runs
@@ -399,7 +447,7 @@ class ActionRunner {
     } else {
       pipeline_.begin_operation(operation, constraint.columns);
     }
-    finder_.visit_children(event.key, context_, [&](const Row& row) {
+    const auto change_child = [&](const Row& row) {
       if (constraint.pending_validation == PendingValidation::drop_on_failure) {
         retry_after_pending_change(context_, *event.foreign_key->child, constraint.oid);
       }
@@ -411,7 +459,14 @@ class ActionRunner {
         pipeline_.delete_row(row);
       }
       return true;
-    });
+    };
+    if (context_.transaction->get_statement_run() == StatementRun::final) [[unlikely]] {
+      finder_.visit_locked_children(event.key,
+                                    deletes ? LockMode::exclusive : LockMode::share_row_exclusive,
+                                    context_, change_child);
+    } else {
+      finder_.visit_children(event.key, context_, change_child);
+    }
     pipeline_.end_operations();
     if (root_pipeline_) {
       root_pipeline_->end_operations();
@@ -603,7 +658,8 @@ std::optional<ForeignKeyEvent> make_child_event(const ForeignKey& foreign_key,
   }
   // The action for a later removal would delete or change this row, so the check must precede it.
   if (!(is_changed && may_remove_parent) &&
-      is_reference_satisfied(foreign_key, change.new_row, transaction, ReadIntent::existence)) {
+      is_reference_satisfied(foreign_key, change.new_row, transaction, ReadIntent::existence) &&
+      !has_required_locks(transaction)) {
     return std::nullopt;
   }
   return ForeignKeyEvent{.kind = EventKind::missing_parent,
@@ -636,7 +692,7 @@ void process_foreign_key_events(EventQueue& events, StatementModifications& stat
                                 StatementContext& context) {
   // Actions append to `events` instead of recursing, so a chain of any length uses no stack.
   std::map<std::pair<Oid, ReferentialAction>, ActionRunner> runners;
-  while (!events.empty()) {
+  for (lock_plan_writes(context); !events.empty(); lock_plan_writes(context)) {
     EventQueue round = defer_events(std::exchange(events, {}), statement, context);
     while (std::optional<ForeignKeyEvent> event = round.pop_event()) {
       context.check_interrupts();

@@ -6,6 +6,7 @@
 
 #include "sql/table/access_counters.h"
 #include "sql/table/partition_router.h"
+#include "sql/table/row_locks.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
@@ -61,7 +62,7 @@ void StatementModifications::record_nested_writes(const Transaction& transaction
 
 void StatementModifications::finish_statement(StatementContext& context) {
   if (!events_) {
-    return;
+    return lock_plan_writes(context);
   }
   process_foreign_key_events(*events_, *this, context);
   if (context.is_in_block) {

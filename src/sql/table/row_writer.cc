@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <tuple>
 
+#include "common/assert.h"
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
@@ -28,12 +30,6 @@ bool can_be_referenced(const Index& index) {
                              [](const IndexKey& key) { return key.column.has_value(); });
 }
 
-void record_conflicting_key(Transaction& transaction, std::string_view key) {
-  if (!transaction.is_direct()) {
-    transaction.get_locks().record_conflicting_key(key);
-  }
-}
-
 // False for a conflict, a cancellation and a failure of the node, which end the statement.
 bool is_function_error(const SqlError& error) {
   const std::string sqlstate(format_sqlstate(error.sqlstate));
@@ -52,6 +48,11 @@ bool try_encode_old_entries(const IndexEntryEncoder& index, StatementContext& co
   }
   return SchemaSession::from_context(context).get_routine_runner().try_run_action(
       encode, is_function_error);
+}
+
+bool is_arbiter(const Index& index, std::span<const Index* const> arbiters) {
+  return index.is_unique &&
+         (arbiters.empty() || std::ranges::find(arbiters, &index) != arbiters.end());
 }
 
 }  // namespace
@@ -135,12 +136,81 @@ void RowWriter::insert_row(std::span<Value> row, std::optional<WallTime> kept_de
 bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
                                std::span<Value> existing_row) {
   prepare_insert(row);
+  TransactionLocks* locks =
+      dependencies_ != nullptr ? &context_->transaction->get_locks() : nullptr;
+  if (locks != nullptr && locks->is_locking_run()) [[unlikely]] {
+    if (lock_conflict(row, arbiters, existing_row)) {
+      return false;
+    }
+    // Each key is checked in the snapshot in which it is written.
+    if (!plan_->row_id_column) {
+      require_unused_row_key(row);
+    }
+    write_new_row(row, {}, false);
+    return true;
+  }
+  if (const std::string* key = find_conflict(row, arbiters, existing_row)) {
+    std::ignore = locks != nullptr && locks->wait_for_key_removal(*key);
+    return false;
+  }
+  if (!plan_->row_id_column && !is_arbiter(plan_->table->get_clustered_index(), arbiters)) {
+    require_unused_row_key(row);
+  }
+  write_new_row(row, arbiters, arbiters.empty());
+  return true;
+}
+
+bool RowWriter::lock_conflict(std::span<const Value> row, std::span<const Index* const> arbiters,
+                              std::span<Value> existing_row) {
+  TransactionLocks& locks = context_->transaction->get_locks();
+  constexpr LockMode mode = LockMode::share_row_exclusive;
+  const std::uint64_t lock_position = locks.get_position();
+  // A lock moves the snapshot, in which the conflict may be another one.
+  while (true) {
+    const std::string* conflicting_key = find_conflict(row, arbiters, existing_row);
+    const bool has_conflict = conflicting_key != nullptr;
+    if (has_conflict && existing_row.empty()) {
+      locks.release_locks_after(lock_position);
+      if (locks.wait_for_key_removal(*conflicting_key)) {
+        continue;
+      }
+      return true;
+    }
+    std::vector<std::string> keys;
+    if (has_conflict) {
+      encode_row_key(keys.emplace_back(), *plan_->table, existing_row);
+    } else {
+      keys = list_unique_keys(row);
+    }
+    if (std::ranges::all_of(keys, [&](const auto& key) { return locks.holds_lock(key, mode); })) {
+      return has_conflict;
+    }
+    locks.release_locks_after(lock_position);
+    if (!(has_conflict ? locks.lock_written_row(keys[0], mode) : locks.lock_new_keys(keys, mode))) {
+      return has_conflict;
+    }
+  }
+}
+
+std::vector<std::string> RowWriter::list_unique_keys(std::span<const Value> row) {
+  std::vector<std::string> keys;
+  if (!plan_->row_id_column) {
+    keys.push_back(row_key_);
+  }
+  for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
+    if (index.get_index().is_unique &&
+        index.encode_key(entry_key_, row, {}, *context_->evaluation) == EntryKind::unique) {
+      keys.push_back(entry_key_);
+    }
+  }
+  return keys;
+}
+
+const std::string* RowWriter::find_conflict(std::span<const Value> row,
+                                            std::span<const Index* const> arbiters,
+                                            std::span<Value> existing_row) {
   Transaction& transaction = *context_->transaction;
   const Index& clustered_index = plan_->table->get_clustered_index();
-  const auto is_arbiter = [&](const Index& index) {
-    return index.is_unique &&
-           (arbiters.empty() || std::ranges::find(arbiters, &index) != arbiters.end());
-  };
   const auto read_existing_row = [&](const std::string& key) {
     if (existing_row.empty()) {
       return transaction.contains(key, constraint_read_mode);
@@ -154,15 +224,14 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
     return exists;
   };
 
-  const bool has_primary_key = !plan_->row_id_column;
-  if (has_primary_key && is_arbiter(clustered_index) && read_existing_row(row_key_)) {
-    record_conflicting_key(transaction, row_key_);
-    return false;
+  if (!plan_->row_id_column && is_arbiter(clustered_index, arbiters) &&
+      read_existing_row(row_key_)) {
+    return &row_key_;
   }
   // Of an index that is being built, and has the key.
   Oid pending_oid = 0;
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
-    if (!is_arbiter(index.get_index()) ||
+    if (!is_arbiter(index.get_index(), arbiters) ||
         index.encode_key(entry_key_, row, {}, *context_->evaluation) != EntryKind::unique) {
       continue;
     }
@@ -176,26 +245,21 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
         throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
                         index.get_index().name);
       }
-      record_conflicting_key(transaction, entry_key_);
-      return false;
+      return &entry_key_;
     }
   }
   // The scan for a pending primary key fills the mirror instead of the key's index.
   if (arbiters.empty() && plan_->mirror != nullptr &&
       plan_->mirror->contains_duplicate(row, transaction)) {
     if (!plan_->table->has_pending_primary_key()) {
-      return false;
+      return &row_key_;
     }
     pending_oid = plan_->table->find_primary_key()->index_oid;
   }
   if (pending_oid != 0) {
     retry_after_pending_change(*context_, *plan_->table, pending_oid);
   }
-  if (has_primary_key && !is_arbiter(clustered_index)) {
-    require_unused_row_key(row);
-  }
-  write_new_row(row, arbiters, arbiters.empty());
-  return true;
+  return nullptr;
 }
 
 void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value> new_row) {
@@ -267,7 +331,6 @@ void RowWriter::retain_row(std::span<const Value> row) {
   if (dependencies_ != nullptr) {
     dependencies_->add_unchanged_key(row_key_);
   }
-  // At READ COMMITTED too, because a statement may leave that level before it takes locks.
   if (!context_->transaction->is_direct()) {
     context_->transaction->get_locks().record_unchanged_row(row_key_,
                                                             LockMode::share_row_exclusive);
@@ -344,6 +407,11 @@ void RowWriter::record_reused_row_key() {
 
 void RowWriter::encode_old_row_key(std::span<const Value> old_row) {
   encode_row_key(old_row_key_, *plan_->table, old_row);
+  if (dependencies_ != nullptr) {
+    const TransactionLocks& locks = context_->transaction->get_locks();
+    QUORATE_ASSERT(!locks.needs_row_lock(old_row_key_, LockMode::share_row_exclusive),
+                   "a final run changes a row that it has not locked");
+  }
   // Expiry conflicts with a write at every isolation level, and only a certified read records the
   // row's deadline.
   if (plan_->table->expiry) {
@@ -352,9 +420,10 @@ void RowWriter::encode_old_row_key(std::span<const Value> old_row) {
 }
 
 void RowWriter::require_unused_row_key(std::span<const Value> row) {
-  if (context_->transaction->contains(row_key_, constraint_read_mode)) [[unlikely]] {
-    context_->transaction->get_locks().record_conflicting_key(row_key_);
-    throw_duplicate_key(*plan_->table, plan_->table->get_clustered_index(), row, *context_);
+  while (context_->transaction->contains(row_key_, constraint_read_mode)) [[unlikely]] {
+    if (!context_->transaction->get_locks().wait_for_key_removal(row_key_)) {
+      throw_duplicate_key(*plan_->table, plan_->table->get_clustered_index(), row, *context_);
+    }
   }
 }
 
@@ -445,9 +514,11 @@ void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const 
                                 WallTime expiry, bool is_known_unique) {
   const std::string_view clustered_key = strip_storage_prefix(row_key_);
   index.visit_entries(entry_key_, row, clustered_key, *context_->evaluation, [&](EntryKind kind) {
-    if (kind == EntryKind::unique && !is_known_unique && find_duplicate_row(index, clustered_key)) {
-      context_->transaction->get_locks().record_conflicting_key(entry_key_);
-      throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
+    while (kind == EntryKind::unique && !is_known_unique &&
+           find_duplicate_row(index, clustered_key)) {
+      if (!context_->transaction->get_locks().wait_for_key_removal(entry_key_)) {
+        throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
+      }
     }
     context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);
   });

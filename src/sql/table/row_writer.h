@@ -66,6 +66,15 @@ class RowWriter {
   void capture_change(std::span<const Value> old_row, std::span<const Value> new_row);
   void find_unused_key_ranges();
   void prepare_insert(std::span<Value> row);
+  // Returns the key on which try_insert_row() conflicts, or null.
+  [[nodiscard]] const std::string* find_conflict(std::span<const Value> row,
+                                                 std::span<const Index* const> arbiters,
+                                                 std::span<Value> existing_row);
+  // In a final run, returns whether there is one. Locks `existing_row`, or else the keys of `row`.
+  [[nodiscard]] bool lock_conflict(std::span<const Value> row,
+                                   std::span<const Index* const> arbiters,
+                                   std::span<Value> existing_row);
+  [[nodiscard]] std::vector<std::string> list_unique_keys(std::span<const Value> row);
   void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
                      bool are_all_indexes_checked, std::optional<WallTime> kept_deadline = {});
   void record_rekeyed_row();

@@ -68,7 +68,7 @@ void protect_initial_load(const StatementContext& context, const Relation& table
   std::vector<std::string> keys;
   std::ranges::transform(oids, std::back_inserter(keys), make_referenced_table_key);
   if (!transaction.get_locks().acquire_table_use(std::move(keys))) {
-    transaction.request_retry(RetryReason::changed_rows);
+    transaction.request_retry(RetryReason::changed_dependency);
   }
 }
 

@@ -15,20 +15,13 @@ constexpr std::size_t max_unchanged_key_size = std::size_t{256} << 10U;
 }  // namespace
 
 void DeferredWriteLocks::add_unchanged_row(std::string_view key, LockMode mode) {
-  erase_locked_rows();
-  const bool is_provisional = transaction_.isolation_level == IsolationLevel::read_committed;
-  if (is_provisional) {
-    has_provisional_rows_ = true;
-    parents_.mark_unchanged_rows_due();
-  }
   KeyInterval keys = KeyInterval::from_keys(key, key);
   if (!unchanged_rows_.empty() && unchanged_rows_.back().keys == keys &&
-      unchanged_rows_.back().mode >= mode &&
-      unchanged_rows_.back().is_provisional == is_provisional) {
+      unchanged_rows_.back().mode >= mode) {
     return;
   }
   unchanged_rows_.push_back(
-      {std::move(keys), mode, transaction_.services.lock_client.reserve_number(), is_provisional});
+      {std::move(keys), mode, transaction_.services.lock_client.reserve_number()});
   unchanged_key_size_ += key.size();
   if (unchanged_rows_.size() > max_locked_row_count ||
       unchanged_key_size_ > max_unchanged_key_size) {
@@ -36,24 +29,7 @@ void DeferredWriteLocks::add_unchanged_row(std::string_view key, LockMode mode) 
   }
 }
 
-bool DeferredWriteLocks::has_unchanged_rows() const {
-  return std::ranges::any_of(unchanged_rows_, [this](const UnchangedRow& row) {
-    return !row.is_provisional || parents_.are_unchanged_rows_due();
-  });
-}
-
-void DeferredWriteLocks::erase_locked_rows() {
-  if (parents_.are_unchanged_rows_due() || !std::exchange(has_provisional_rows_, false)) {
-    return;
-  }
-  std::erase_if(unchanged_rows_, [this](const UnchangedRow& row) {
-    unchanged_key_size_ -= row.is_provisional ? row.keys.begin.size() : 0;
-    return row.is_provisional;
-  });
-}
-
 void DeferredWriteLocks::merge_unchanged_rows() {
-  const bool is_provisional = std::ranges::all_of(unchanged_rows_, &UnchangedRow::is_provisional);
   const std::uint64_t first_position = unchanged_rows_.front().position;
   std::map<LockMode, std::vector<KeyInterval>> intervals_by_mode;
   for (UnchangedRow& row : std::exchange(unchanged_rows_, {})) {
@@ -63,7 +39,7 @@ void DeferredWriteLocks::merge_unchanged_rows() {
   for (auto& [mode, intervals] : intervals_by_mode) {
     const KeyIntervalSet merged(std::move(intervals), undeclared_widened_size);
     for (const KeyInterval& keys : merged.get_intervals()) {
-      unchanged_rows_.push_back({keys, mode, first_position, is_provisional});
+      unchanged_rows_.push_back({keys, mode, first_position});
       unchanged_key_size_ += keys.begin.size();
     }
   }
@@ -78,7 +54,6 @@ void DeferredWriteLocks::roll_back_unchanged_rows(std::uint64_t position) {
 
 bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows,
                                      bool is_for_commit) {
-  erase_locked_rows();
   is_incomplete_ |= parents_.is_large();
   if ((is_incomplete_ && unchanged_rows_.empty()) || (has_failed_request_ && !is_for_commit)) {
     return false;
@@ -91,8 +66,11 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
   for (const UnchangedRow& row : unchanged_rows_) {
     dependencies.require_interval_lock(row.keys, row.mode);
   }
+  for (const auto& [key, mode] : changing_rows) {
+    dependencies.require_lock(key, mode);
+  }
   LockRequest request;
-  is_incomplete_ |= !dependencies.take_due_locks(changing_rows, request);
+  is_incomplete_ |= !dependencies.make_request(request);
   // Ranges delay the writers of other rows, and a search can be certified instead.
   if (is_incomplete_ && unchanged_rows_.empty()) {
     return false;

@@ -27,12 +27,11 @@ class DeferredWriteLocks {
                      ReferencedRows& parents)
       : transaction_(transaction), requester_(requester), parents_(parents) {}
 
-  // At READ COMMITTED, the row counts only if the level ends before the statement has locked it.
   void add_unchanged_row(std::string_view key, LockMode mode);
   // Forgets the rows that were added after the lock position `position`.
   void roll_back_unchanged_rows(std::uint64_t position);
   // Whether lock_writes() has yet to lock one of them.
-  [[nodiscard]] bool has_unchanged_rows() const;
+  [[nodiscard]] bool has_unchanged_rows() const { return !unchanged_rows_.empty(); }
   // Locks those rows, `changing_rows`, the parents, and the keys that were written from `start` on.
   // May wait. Returns false if they exceed a limit, or if the request fails within a statement,
   // whose lock_timeout and handlers may not be those of the writes. With `is_for_commit`, that
@@ -64,12 +63,8 @@ class DeferredWriteLocks {
     KeyInterval keys;
     LockMode mode;
     std::uint64_t position;
-    // It was added at READ COMMITTED.
-    bool is_provisional;
   };
 
-  // Erases the provisional rows that their statement has locked.
-  void erase_locked_rows();
   // Bounds the size of unchanged_rows_. A rollback then forgets all of these rows or none.
   void merge_unchanged_rows();
   [[nodiscard]] bool may_have_earlier_holder(const LockRequest& request);
@@ -81,7 +76,6 @@ class DeferredWriteLocks {
   // Those that are not locked yet. A rollback does not release the locks of the others.
   std::vector<UnchangedRow> unchanged_rows_;
   std::size_t unchanged_key_size_ = 0;
-  bool has_provisional_rows_ = false;
   Progress progress_;
   // By the position of each lock that a rollback can release: the progress before it.
   std::map<std::uint64_t, Progress> previous_progress_;

@@ -75,7 +75,7 @@ void ReferenceLocks::add_written_keys(LockRequest& request) {
         progress_.written_key_size + mutation.key.size() <= max_size &&
         writes.find(mutation.key, writes.get_position()) == write &&
         !transaction_.uncommitted_keys.contains_key(mutation.key) &&
-        !held_locks_.has_confirmed_lock(mutation.key, LockMode::share_row_exclusive)) {
+        !held_locks_.holds_key(mutation.key, LockMode::share_row_exclusive)) {
       progress_.written_key_size += mutation.key.size();
       request.intervals.push_back(KeyInterval::from_read({.key = mutation.key}));
       request.interval_modes.push_back(get_write_lock_mode(mutation.kind));

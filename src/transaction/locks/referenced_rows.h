@@ -42,10 +42,6 @@ class ReferencedRows {
   [[nodiscard]] std::size_t get_memory_size() const {
     return (key_hashes_.capacity() + index_entry_hashes_.capacity()) * (sizeof(std::uint64_t) + 1);
   }
-  // READ COMMITTED resets this object when it takes the locks of a statement. So this mark lasts
-  // while the locks on the statement's unchanged rows are due, like those on its parents.
-  void mark_unchanged_rows_due() { are_unchanged_rows_due_ = true; }
-  [[nodiscard]] bool are_unchanged_rows_due() const { return are_unchanged_rows_due_; }
 
  private:
   struct Span {
@@ -63,7 +59,6 @@ class ReferencedRows {
   absl::flat_hash_set<std::uint64_t> truncated_hashes_;
   // Of the distinct keys of rows and index entries, as reads.
   std::size_t encoded_size_ = 0;
-  bool are_unchanged_rows_due_ = false;
 };
 
 }  // namespace quorate

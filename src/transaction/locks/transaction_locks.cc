@@ -2,21 +2,18 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
+#include "common/assert.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
 namespace {
 
-// Of one run of a statement. Its later writes are locked at its end.
-constexpr int max_due_request_count = 1024;
 // Of further keys, a statement keeps only the last, which may be that of its error.
 constexpr std::size_t max_conflicting_key_count = 1024;
-// An optimistic transaction takes no lock on a key that it inserts and deletes. The first requests
-// of a statement assume that one has. Later ones have keys that each run generates.
-constexpr int max_repeated_key_request_count = 2;
 // A statement that has run this often certifies its SKIP LOCKED search instead of running again.
 constexpr int max_search_retry_count = 3;
 // How long later blocks may queue behind an online change. It doubles with each attempt.
@@ -40,8 +37,11 @@ bool TransactionLocks::has_explicit_locks() const {
 }
 
 void TransactionLocks::visit_required_locks(absl::FunctionRef<void(LockHandle&)> visit) const {
+  std::set<const LockHandle*> shared_handles;
   for (const auto& [position, lock] : held_locks_.get_locks()) {
-    visit(*lock.handle);
+    if (lock.handle.use_count() == 1 || shared_handles.insert(lock.handle.get()).second) {
+      visit(*lock.handle);
+    }
   }
   if (deferred_write_locks_) [[unlikely]] {
     for (const auto& [position, lock] : deferred_write_locks_->get_locks()) {
@@ -59,72 +59,123 @@ void TransactionLocks::throw_if_lock_lost() {
   }
 }
 
-void TransactionLocks::add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request) {
-  HeldLock lock{std::move(handle), std::move(request)};
-  // An optimistic transaction references a parent without a lock.
-  if (transaction_.isolation_level == IsolationLevel::read_committed &&
-      lock.request.mode == LockMode::exclusive &&
-      std::ranges::any_of(lock.request.intervals, [this](const KeyInterval& keys) {
-        return !keys.is_single_key() ||
-               read_row(*transaction_.snapshot, keys.begin, nullptr).is_present();
-      })) {
-    record_earlier_holder();
-  }
-  held_locks_.add_lock(std::move(lock));
-}
-
 std::unique_ptr<LockHandle> TransactionLocks::request_lock(LockAcquisition acquisition) {
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
   const LockState state = requester_.wait_for_decision(*handle);
   throw_if_lock_failed(state);
+  has_statement_barrier_ |= !handle->get_ticket().is_early;
   return state == LockState::granted ? std::move(handle) : nullptr;
 }
 
-std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition& acquisition,
+std::unique_ptr<LockHandle> TransactionLocks::request_free_lock(const LockRequest& request) {
+  const auto must_wait = [&] {
+    return transaction_.services.lock_client.has_independent_blocker(request,
+                                                                     requester_.get_owner());
+  };
+  if (must_wait()) {
+    return nullptr;
+  }
+  std::unique_ptr<LockHandle> handle = request_lock({request, LockWaitPolicy::no_wait});
+  if (handle || must_wait()) {
+    return handle;
+  }
+  // Only requests that wait for this transaction precede it, and it passes them. Behind them, the
+  // statement would find its rows changed again.
+  handle = requester_.submit_request({request});
+  const LockState state =
+      requester_.wait_for_decision(*handle, {}, SystemClock().get_monotonic_time());
+  return state == LockState::granted ? std::move(handle) : nullptr;
+}
+
+bool TransactionLocks::has_speculative_writes() const {
+  return transaction_.statement_run == StatementRun::speculative &&
+         transaction_.isolation_level == IsolationLevel::read_committed && has_unrequested_locks();
+}
+
+bool TransactionLocks::must_prepare_wait() const {
+  const SessionLocks* session = requester_.find_session();
+  return has_speculative_writes() || (reserved_locks_ && reserved_locks_->has_unused_keys()) ||
+         (session != nullptr &&
+          std::ranges::any_of(session->advisory_locks_, [](const auto& entry) {
+            return entry.second.acquisition_count == 0;
+          }));
+}
+
+void TransactionLocks::prepare_wait() {
+  if (has_speculative_writes()) {
+    // The wait must follow the locks of those writes.
+    transaction_.request_retry(RetryReason::abandoned_speculation);
+    return;
+  }
+  release_unused_locks();
+  QUORATE_ASSERT(!must_prepare_wait(), "a statement waits while it holds an unused lock");
+}
+
+std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(const LockAcquisition& acquisition,
                                                            bool expects_changes) {
   const bool is_reference_blocked = reference_locks_.submit_request(/*includes_writes=*/true);
   const bool may_wait = acquisition.policy == LockWaitPolicy::wait;
-  const bool may_release = may_wait && may_release_inherited_locks();
   std::unique_ptr<LockHandle> handle;
   if (!may_wait || !(is_reference_blocked || reference_locks_.is_waiting())) {
-    handle = may_release ? request_free_lock(acquisition.request) : request_lock(acquisition);
+    handle = may_wait && must_prepare_wait() ? request_free_lock(acquisition.request)
+                                             : request_lock(acquisition);
   }
   // PostgreSQL would have waited for the earlier writes and parents first, whose holder may ask for
   // this lock next.
   if (may_wait && (!handle || reference_locks_.is_waiting())) {
     handle.reset();
-    if (may_release) {
-      release_inherited_locks(&acquisition.request);
-    }
+    prepare_wait();
     reference_locks_.wait_for_requests();
     handle = request_lock(acquisition);
   }
   // The statement's earlier locks may have ended during the wait.
   throw_if_lock_lost();
-  if (!handle) {
-    return nullptr;
-  }
-  grant_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
-  transaction_.record_effect(Effect::lock_grant);
-  transaction_.lacks_grants = true;
-  if (transaction_.isolation_level == IsolationLevel::read_committed &&
-      transaction_.services.lock_client.has_released_conflict(acquisition.request,
-                                                              transaction_.release_position)) {
-    record_earlier_holder();
-  }
-  PendingRefresh& pending_refresh = transaction_.pending_refresh;
-  if (handle->get_ticket().has_waited || expects_changes) {
-    pending_refresh = PendingRefresh::required;
-  } else if (transaction_.isolation_level != IsolationLevel::serializable) {
-    pending_refresh = std::max(pending_refresh, PendingRefresh::optional);
+  if (handle) {
+    record_grant(*handle, expects_changes);
   }
   return handle;
 }
 
-void TransactionLocks::record_earlier_holder() {
-  if (!std::exchange(transaction_.lacks_holder_commits, true)) {
-    contended_position_ = get_position();
+void TransactionLocks::record_grant(const LockHandle& handle, bool expects_changes) {
+  grant_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
+  transaction_.record_effect(Effect::lock_grant);
+  transaction_.lacks_grants = true;
+  has_early_lock_ |= has_unrequested_locks();
+  PendingRefresh& pending_refresh = transaction_.pending_refresh;
+  if (handle.get_ticket().has_waited || expects_changes) {
+    pending_refresh = PendingRefresh::required;
+  } else if (transaction_.isolation_level != IsolationLevel::serializable) {
+    pending_refresh = std::max(pending_refresh, PendingRefresh::optional);
   }
+}
+
+bool TransactionLocks::acquire_keys(LockAcquisition acquisition, bool expects_changes) {
+  if (has_reserved_locks()) {
+    LockAcquisition missing{reserved_locks_->find_missing_keys(acquisition.request),
+                            acquisition.policy};
+    if (missing.request.intervals.empty()) {
+      reserved_locks_->use_keys(acquisition.request);
+      return true;
+    }
+    if (missing.request.intervals.size() < acquisition.request.intervals.size()) {
+      // The reserved keys may follow a missing one in the lock order, so a wait is for all keys.
+      reference_locks_.submit_request(/*includes_writes=*/true);
+      if (std::unique_ptr<LockHandle> handle =
+              reference_locks_.is_waiting() ? nullptr : request_free_lock(missing.request)) {
+        record_grant(*handle, expects_changes);
+        held_locks_.add_lock({std::move(handle), std::move(missing.request)});
+        reserved_locks_->use_keys(acquisition.request);
+        return true;
+      }
+      release_unused_locks();
+    }
+  }
+  std::unique_ptr<LockHandle> handle = acquire_lock(acquisition, expects_changes);
+  if (!handle) {
+    return false;
+  }
+  held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
+  return true;
 }
 
 WriteDependencies& TransactionLocks::get_write_dependencies() {
@@ -134,134 +185,91 @@ WriteDependencies& TransactionLocks::get_write_dependencies() {
   return *write_dependencies_;
 }
 
-void TransactionLocks::record_conflicting_key(std::string_view key) {
-  if (transaction_.isolation_level == IsolationLevel::read_committed) {
-    conflicting_keys_.resize(std::min(conflicting_keys_.size(), max_conflicting_key_count));
-    conflicting_keys_.emplace_back(key);
+void TransactionLocks::begin_statement() {
+  conflicting_keys_.clear();
+  session_acquisitions_.clear();
+  has_statement_barrier_ &= retry_count_ > 0;
+  has_early_lock_ = has_skipped_new_keys_ = false;
+  if (write_dependencies_) {
+    write_dependencies_->begin_statement();
   }
 }
 
-bool TransactionLocks::wait_for_conflicting_key() {
-  const std::vector<std::string> keys = std::exchange(conflicting_keys_, {});
-  const auto removed_key = std::ranges::find_if(keys, [this](const std::string& key) {
-    return transaction_.services.lock_client.is_being_removed(key, requester_.get_owner());
-  });
-  if (removed_key == keys.end()) {
+bool TransactionLocks::wait_for_key_removal(std::string_view key) {
+  if (transaction_.isolation_level != IsolationLevel::read_committed) {
     return false;
   }
-  removed_key_ = *removed_key;
-  try {
-    transaction_.request_retry(RetryReason::changed_rows);
-  } catch (const RetryRequest& request) {
-    if (request.recovery != Recovery::retry_statement || request.is_nested) {
-      wait_for_removed_key();
-    }
-    throw;
+  if (!is_locking_run()) {
+    conflicting_keys_.resize(std::min(conflicting_keys_.size(), max_conflicting_key_count));
+    conflicting_keys_.emplace_back(key);
+    return false;
   }
-  wait_for_removed_key();
+  if (transaction_.services.lock_client.is_being_removed(key, requester_.get_owner())) {
+    prepare_wait();
+    std::ignore = request_lock({{.kind = LockKind::probe,
+                                 .mode = LockMode::row_share,
+                                 .intervals = {KeyInterval::from_read({.key = key})}}});
+  } else if (!read_row(*transaction_.snapshot, key, nullptr).is_present() ||
+             read_row(*transaction_.get_latest_snapshot(), key, nullptr).is_present()) {
+    return false;
+  }
+  transaction_.advance_snapshot();
   return true;
 }
 
-void TransactionLocks::wait_before_retry() {
-  if (removed_key_) {
-    if (may_release_inherited_locks()) {
-      release_inherited_locks(nullptr);
-    }
-    wait_for_removed_key();
-  }
+bool TransactionLocks::is_conflicting_key_removed() {
+  return std::ranges::any_of(std::exchange(conflicting_keys_, {}), [this](const std::string& key) {
+    return transaction_.services.lock_client.is_being_removed(key, requester_.get_owner());
+  });
 }
 
-void TransactionLocks::wait_for_removed_key() {
-  const std::string key = *std::exchange(removed_key_, std::nullopt);
-  std::ignore = request_lock({{.kind = LockKind::probe,
-                               .mode = LockMode::row_share,
-                               .intervals = make_intervals({&key, 1})}});
-}
-
-void TransactionLocks::request_due_locks() {
-  LockAcquisition acquisition;
-  const bool is_exact = write_dependencies_->take_due_locks(changing_rows_, acquisition.request);
-  if (acquisition.request.intervals.empty()) {
-    return;
-  }
-  // After a few widened requests, whole tables are locked.
-  due_request_count_ = is_exact ? due_request_count_ + 1 : max_due_request_count;
-  std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
-  // The searches for the children of a removed row may be yet to come.
-  if (write_request_count_ < max_repeated_key_request_count ||
-      (write_dependencies_->locks_existing_keys() &&
-       acquisition.request.mode == LockMode::exclusive)) {
-    record_earlier_holder();
-  }
-  has_due_grant_ = true;
-  if (has_write_before_savepoint_) {
-    shared_positions_.insert(handle->get_number());
-  }
-  held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
-}
-
-void TransactionLocks::lock_due_writes() {
-  if (find_write_dependencies() == nullptr) {
-    lock_unchanged_rows(/*is_for_commit=*/false);
-  }
-  if (find_write_dependencies() != nullptr && has_due_write_locks() &&
-      due_request_count_ < max_due_request_count) {
-    try {
-      request_due_locks();
-      has_write_before_savepoint_ = false;
-    } catch (const RetryRequest&) {
-      throw;
-    } catch (...) {
-      if (has_write_before_savepoint_) {
-        shared_error_ = std::current_exception();
-      }
-      throw;
+void TransactionLocks::announce_table_keys(LockRequest& request) {
+  for (KeyInterval& table : std::exchange(request, {}).intervals) {
+    if (!announce_table_use(std::move(table.begin))) {
+      transaction_.require_retry(RetryReason::changed_dependency);
     }
   }
-  // The writes may precede the innermost savepoint.
-  held_locks_.confirm_pending_keys(HeldLocks::permanent_use);
 }
 
 WriteLockResult TransactionLocks::lock_statement_writes() {
-  if (shared_error_) [[unlikely]] {
-    std::rethrow_exception(shared_error_);
-  }
-  has_write_before_savepoint_ = false;
   WriteDependencies& dependencies = get_write_dependencies();
   LockAcquisition acquisition;
-  WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
+  LockRequest& request = acquisition.request;
+  WriteDependencies::Statement statement = dependencies.take_statement(request);
+  const bool locks_only_tables = request.intervals.empty();
+  dependencies.add_table_keys(request);
+  dependencies.clear_table_keys();
   // The commit need not wait for rows that the statement locks.
   implicit_locks_.get_referenced_rows() = {};
   implicit_locks_.get_rekeyed_rows() = {};
   // A round trip for the table alone would prolong the block's row locks.
-  if (statement.locks_only_tables && get_request_count() > 0) {
-    for (KeyInterval& table : std::exchange(acquisition.request.intervals, {})) {
-      if (!announce_table_use(std::move(table.begin))) {
-        return WriteLockResult::changed;
+  if (locks_only_tables && get_request_count() > 0) {
+    announce_table_keys(request);
+  }
+  const bool needs_request = !request.intervals.empty();
+  if (needs_request) {
+    const EffectSet effects = transaction_.get_statement_effects();
+    std::unique_ptr<LockHandle> handle;
+    if (has_early_lock_ || effects.contains(Effect::routine_call) ||
+        effects.contains(Effect::setting_change)) {
+      handle = request_free_lock(request);
+      if (handle) {
+        record_grant(*handle, /*expects_changes=*/true);
+      } else {
+        expected_keys_ = std::make_unique<LockRequest>(request);
+        transaction_.request_retry(RetryReason::abandoned_speculation);
       }
     }
+    held_locks_.add_lock(
+        {handle ? std::move(handle) : acquire_lock(acquisition), std::move(request)});
   }
-  const bool needs_request = !acquisition.request.intervals.empty();
-  const bool has_grant = std::exchange(has_due_grant_, false) || needs_request;
-  write_request_count_ += has_grant ? 1 : 0;
-  if (needs_request) {
-    std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
-    const bool removes_parent = statement.locks_existing_keys && !statement.searches.is_empty() &&
-                                acquisition.request.mode == LockMode::exclusive;
-    if (write_request_count_ <= max_repeated_key_request_count || removes_parent) {
-      record_earlier_holder();
-    }
-    held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
-  }
-  held_locks_.confirm_pending_keys(HeldLocks::permanent_use);
-  const bool includes_searches = transaction_.lacks_holder_commits || statement.locks_existing_keys;
   if (statement.snapshot_sequence_number < grant_sequence_number_ &&
       dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot(),
-                                    includes_searches)) {
+                                    /*includes_searches=*/true)) {
     return WriteLockResult::changed;
   }
   dependencies.add_statement(std::move(statement));
-  return has_grant ? WriteLockResult::granted : WriteLockResult::already_held;
+  return needs_request ? WriteLockResult::granted : WriteLockResult::already_held;
 }
 
 DeferredWriteLocks& TransactionLocks::get_deferred_write_locks() {
@@ -273,7 +281,8 @@ DeferredWriteLocks& TransactionLocks::get_deferred_write_locks() {
 }
 
 void TransactionLocks::record_unchanged_row(std::string_view key, LockMode mode) {
-  if (transaction_.has_been_read_committed && !is_uncommitted_key(key)) {
+  if (transaction_.has_been_read_committed && find_write_dependencies() == nullptr &&
+      !is_uncommitted_key(key)) {
     // The sequencer compares only a replay's writes and references with the locks.
     if (transaction_.is_replay) {
       throw std::runtime_error("a replay cannot wait for the holder of an unchanged row");
@@ -319,15 +328,9 @@ void TransactionLocks::prepare_view_change() {
   if (!write_dependencies_ && transaction_.writes.is_empty()) {
     return;
   }
-  LockRequest unused_request;
-  WriteDependencies::Statement statement = get_write_dependencies().take_statement(unused_request);
-  if (!transaction_.is_in_statement()) {
-    held_locks_.cancel_pending_keys(nullptr);
-  }
-  implicit_locks_.get_referenced_rows() = {};
-  if (statement.last_write != nullptr) {
-    statement.has_unlocked_keys = statement.has_unlocked_searches = true;
-    write_dependencies_->add_statement(std::move(statement));
+  get_write_dependencies().close_unlocked_statement(/*is_pending=*/is_locking_run());
+  if (!is_locking_run()) {
+    implicit_locks_.get_referenced_rows() = {};
   }
 }
 
@@ -344,14 +347,11 @@ void TransactionLocks::lock_referenced_rows() {
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
-  // After an exception handler's rollback, the run continues.
-  if (transaction_.is_in_statement()) {
-    roll_back_locks(position);
-    return;
-  }
-  shared_positions_.clear();
   roll_back_locks(position);
-  release_unused_locks();
+  // After an exception handler's rollback, the run continues.
+  if (!transaction_.is_in_statement()) {
+    finish_statement();
+  }
 }
 
 void TransactionLocks::roll_back_locks(std::uint64_t position) {
@@ -363,18 +363,17 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   }
   if (std::max(held_locks_.get_position(), reference_locks_.get_position()) > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
-    held_locks_.erase_locks_after(position, shared_positions_);
+    held_locks_.erase_locks_after(position);
     reference_locks_.release_locks_after(position);
   }
 }
 
 bool TransactionLocks::may_reuse_locks() const {
-  return retry_position_ || transaction_.isolation_level == IsolationLevel::read_committed;
+  return retry_count_ > 0 || transaction_.isolation_level == IsolationLevel::read_committed;
 }
 
 bool TransactionLocks::is_locked_by_other(std::string_view key, LockMode mode) {
-  return !held_locks_.holds_key(key, mode) && !implicit_locks_.holds_key(key) &&
-         !is_uncommitted_key(key) &&
+  return !is_row_available(key, mode) && !implicit_locks_.holds_key(key) &&
          transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
 }
 
@@ -392,47 +391,36 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
   if (!keys.empty() && is_uncommitted_key(keys.front())) {
     return true;
   }
-  const auto are_rows_unchanged = [&] {
-    return std::ranges::none_of(
-        keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
-  };
-  const auto are_held_rows_unchanged = [&] {
-    return transaction_.snapshot->get_sequence_number() >= grant_sequence_number_ ||
-           are_rows_unchanged();
-  };
-  if (std::ranges::all_of(keys, [&](const std::string& key) {
-        return held_locks_.has_confirmed_lock(key, mode);
-      })) {
-    return are_held_rows_unchanged();
-  }
-  lock_due_writes();
   LockAcquisition acquisition{{.mode = mode}, policy};
   std::vector<KeyInterval>& intervals = acquisition.request.intervals;
   for (const std::string& key : keys) {
-    if (!held_locks_.use_lock(key, mode)) {
+    if (!held_locks_.holds_key(key, mode)) {
       intervals.push_back(KeyInterval::from_read({.key = key}));
     }
   }
-  if (intervals.empty()) {
-    confirm_explicit_use();
-    return are_held_rows_unchanged();
+  if (!intervals.empty()) {
+    lock_unchanged_rows();
+    const bool expects_changes = policy == LockWaitPolicy::no_wait || retry_count_ > 0 ||
+                                 std::ranges::any_of(intervals, [&](const auto& key) {
+                                   return is_contended(key.begin, mode);
+                                 });
+    if (held_locks_.get_interval_count() >= max_locked_row_count &&
+        !std::ranges::all_of(keys, [&](const auto& key) { return is_row_available(key, mode); })) {
+      const auto [first, last] = std::ranges::minmax(intervals, {}, &KeyInterval::begin);
+      intervals = {{first.begin, last.end}};
+    }
+    if (!acquire_keys(std::move(acquisition), expects_changes)) {
+      throw LockError("55P03",
+                      fmt::format("could not obtain lock on row in relation \"{}\"", table_name));
+    }
   }
-  const bool expects_changes = policy == LockWaitPolicy::no_wait || retry_position_ ||
-                               std::ranges::any_of(intervals, [&](const auto& key) {
-                                 return is_contended(key.begin, mode);
-                               });
-  if (held_locks_.get_interval_count() >= max_locked_row_count) {
-    const auto [first, last] = std::ranges::minmax(intervals, {}, &KeyInterval::begin);
-    intervals = {{first.begin, last.end}};
+  if (is_locking_run()) {
+    follow_grants();
+    return true;
   }
-  std::unique_ptr<LockHandle> handle = acquire_lock(acquisition, expects_changes);
-  if (!handle) {
-    throw LockError("55P03",
-                    fmt::format("could not obtain lock on row in relation \"{}\"", table_name));
-  }
-  add_row_lock(std::move(handle), std::move(acquisition.request));
-  confirm_explicit_use();
-  return are_rows_unchanged();
+  return transaction_.snapshot->get_sequence_number() >= grant_sequence_number_ ||
+         std::ranges::none_of(
+             keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
 }
 
 std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::string> keys,
@@ -455,16 +443,16 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
     keys = committed_keys;
     group_size = keys.size() / group_count;
   }
-  lock_due_writes();
+  lock_unchanged_rows();
   // A new grant in every run of a statement would require a validation in every run.
   if (const auto leading_keys = keys.first(std::min(group_count, max_group_count) * group_size);
       may_reuse_locks() && std::ranges::all_of(leading_keys, [&](const std::string& key) {
-        return held_locks_.holds_key(key, mode) && !transaction_.has_row_changed(key);
+        return is_row_available(key, mode) && !transaction_.has_row_changed(key);
       })) {
-    for (const std::string& key : leading_keys) {
-      std::ignore = held_locks_.use_lock(key, mode);
+    if (has_reserved_locks()) {
+      reserved_locks_->use_keys({.mode = mode, .intervals = make_intervals(leading_keys)});
     }
-    confirm_explicit_use();
+    follow_grants();
     indexes.resize(leading_keys.size() / group_size);
     std::iota(indexes.begin(), indexes.end(), 0);
     return indexes;
@@ -498,15 +486,11 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
     }
   }
   if (!indexes.empty()) {
-    add_row_lock(std::move(handle), {.mode = mode, .intervals = make_intervals(locked_keys)});
+    held_locks_.add_lock(
+        {std::move(handle), {.mode = mode, .intervals = make_intervals(locked_keys)}});
   }
+  follow_grants();
   return indexes;
-}
-
-bool TransactionLocks::is_duplicate_insertion(std::string_view key) const {
-  return transaction_.writes.find(key, transaction_.writes.get_position()) != nullptr &&
-         !read_row(*transaction_.snapshot, key, nullptr).is_present() &&
-         read_row(*transaction_.get_latest_snapshot(), key, nullptr).is_present();
 }
 
 void TransactionLocks::wait_for_holders(LockRequest request,
@@ -571,6 +555,7 @@ void TransactionLocks::exclude_table_writers(std::vector<std::string> keys,
   }
   std::shared_ptr<LockHandle> handle;
   if (mode != WriterExclusionMode::online_at_commit) {
+    prepare_wait();
     const LockRequest request{.mode = LockMode::share, .intervals = make_intervals(keys)};
     handle = mode == WriterExclusionMode::online ? request_online_lock(request)
                                                  : requester_.submit_request({request});
@@ -617,6 +602,9 @@ bool TransactionLocks::announce_table_use(std::string key, LockWaitPolicy policy
   if (must_wait && policy == LockWaitPolicy::no_wait) {
     throw LockError("55P03", "could not obtain lock on relation");
   }
+  if (must_wait) {
+    prepare_wait();
+  }
   // A request that nobody waits for must not complete a deadlock.
   std::shared_ptr<LockHandle> handle =
       requester_.submit_request({{.kind = must_wait ? LockKind::statement : LockKind::reference,
@@ -639,6 +627,7 @@ bool TransactionLocks::acquire_table_use(std::vector<std::string> keys) {
   if (keys.empty()) {
     return true;
   }
+  prepare_wait();
   const std::shared_ptr<LockHandle> handle =
       request_lock({{.mode = LockMode::row_exclusive, .intervals = make_intervals(keys)}});
   for (std::string& key : keys) {
@@ -659,18 +648,16 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
   if (acquisition.request.intervals.empty()) {
     return;
   }
-  lock_due_writes();
-  // A retry that queued again would follow another holder in every run.
-  if (!may_reuse_locks() || !held_locks_.use_equal_lock(acquisition.request)) {
-    std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
-    if (!handle) {
-      throw LockError("55P03", "could not obtain lock on relation");
-    }
-    // An optimistic transaction writes the table without a lock.
-    record_earlier_holder();
-    held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
+  lock_unchanged_rows();
+  const bool is_held =
+      may_reuse_locks() && std::ranges::any_of(held_locks_.get_locks(), [&](const auto& entry) {
+        const LockRequest& held = entry.second.request;
+        return held.kind == LockKind::statement && held.mode == mode &&
+               held.intervals == acquisition.request.intervals;
+      });
+  if (!is_held && !acquire_keys(std::move(acquisition))) {
+    throw LockError("55P03", "could not obtain lock on relation");
   }
-  confirm_explicit_use();
   transaction_.refresh_after_grants();
   // Without the refresh, the range may no longer be the table's.
   if (transaction_.pending_refresh != PendingRefresh::none) {
@@ -678,7 +665,7 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
       transaction_.validate_catalog_reads();
     } catch (const ConflictError&) {
       if (transaction_.isolation_level == IsolationLevel::read_committed) {
-        transaction_.request_retry(RetryReason::changed_rows);
+        transaction_.request_retry(RetryReason::changed_dependency);
       }
       throw;
     }
@@ -688,29 +675,24 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
 bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                                          LockWaitPolicy policy) {
   auto& session_locks = requester_.get_session().advisory_locks_;
-  if (scope == AdvisoryScope::transaction && held_locks_.has_confirmed_lock(key, mode)) {
+  if (scope == AdvisoryScope::transaction && held_locks_.holds_key(key, mode)) {
     return true;
   }
-  lock_due_writes();
-  if (scope == AdvisoryScope::transaction ? !held_locks_.use_lock(key, mode)
-                                          : !session_locks.contains({key, mode})) {
-    LockAcquisition acquisition{
-        {.kind = LockKind::advisory, .mode = mode, .intervals = make_intervals({&key, 1})}, policy};
+  lock_unchanged_rows();
+  LockAcquisition acquisition{
+      {.kind = LockKind::advisory, .mode = mode, .intervals = make_intervals({&key, 1})}, policy};
+  if (scope == AdvisoryScope::transaction) {
+    return acquire_keys(std::move(acquisition));
+  }
+  if (!session_locks.contains({key, mode})) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     if (!handle) {
       return false;
     }
-    if (scope == AdvisoryScope::transaction) {
-      held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
-    } else {
-      session_locks[{key, mode}].handle = std::move(handle);
-    }
+    session_locks[{key, mode}].handle = std::move(handle);
   }
-  confirm_explicit_use();
-  if (scope == AdvisoryScope::session) {
-    ++session_locks[{key, mode}].acquisition_count;
-    ++session_acquisitions_[{key, mode}];
-  }
+  ++session_locks[{key, mode}].acquisition_count;
+  ++session_acquisitions_[{key, mode}];
   return true;
 }
 

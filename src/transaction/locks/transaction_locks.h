@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <exception>
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,6 +17,7 @@
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
 #include "transaction/locks/reference_locks.h"
+#include "transaction/locks/reserved_locks.h"
 #include "transaction/locks/write_dependencies.h"
 
 namespace quorate {
@@ -55,7 +54,7 @@ class TransactionLocks {
   ~TransactionLocks() {
     release_deferred_write_locks();
     roll_back_locks(0);
-    finish_retry();
+    finish_statement();
   }
   TransactionLocks(const TransactionLocks&) = delete;
   TransactionLocks& operator=(const TransactionLocks&) = delete;
@@ -72,7 +71,8 @@ class TransactionLocks {
   }
 
   // Locks rows of one table that the statement has read. Returns false if one has changed
-  // meanwhile, so that the statement must be retried.
+  // meanwhile, so that the statement must be retried. A final run instead moves to a snapshot that
+  // follows the grant, here and below.
   [[nodiscard]] bool lock_rows(std::span<const std::string> keys, LockMode mode,
                                LockWaitPolicy policy, std::string_view table_name);
   // Each group_size keys are one candidate. Locks at most max_group_count of those that are free
@@ -83,7 +83,7 @@ class TransactionLocks {
   // Whether this node knows of another session's request that prevents the lock.
   [[nodiscard]] bool is_locked_by_other(std::string_view key, LockMode mode);
   [[nodiscard]] bool holds_lock(std::string_view key, LockMode mode) const {
-    return held_locks_.has_used_lock(key, mode);
+    return held_locks_.holds_key(key, mode);
   }
   // Refreshes the snapshot after the grant.
   // The request includes `identity_key`, which no row has, and which is the same for every range
@@ -118,30 +118,44 @@ class TransactionLocks {
   void end_row_change() { changing_rows_.pop_back(); }
   // Call if there are no WriteDependencies and a write leaves the existing row `key` unchanged.
   void record_unchanged_row(std::string_view key, LockMode mode);
-  // The statement fails or skips a row because `key` exists.
-  void record_conflicting_key(std::string_view key);
-  // At READ COMMITTED, call after the statement's barrier. If another block has removed one of
-  // those keys, the statement must be retried once that block has ended. Throws RetryRequest, or
-  // waits and returns true.
-  [[nodiscard]] bool wait_for_conflicting_key();
-  // Call between two runs. Performs that wait, without the locks of the discarded run.
-  void wait_before_retry();
-  // At READ COMMITTED, within a statement: locks what it has written and referenced so far, without
-  // validating it. The methods that take another lock call it first, so that the order of the locks
-  // is that of the statement's actions. If those writes may precede a handler's savepoint, its
-  // rollback keeps the lock, and lock_statement_writes() repeats an error that it has caught.
-  void lock_due_writes();
-  // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
-  // its WriteDependencies with one request. Within a statement, their locks may follow a
-  // savepoint that the writes precede. A rollback must then keep the locks so far.
+  // Call before the statement fails or skips a row because `key` exists. If another block has
+  // removed the key, a final run waits for it and returns true: the caller must then look again.
+  [[nodiscard]] bool wait_for_key_removal(std::string_view key);
+  // Call after a speculative run's barrier. Whether the final run would wait for one of those keys.
+  [[nodiscard]] bool is_conflicting_key_removed();
+  // Call before another lock, a change of lock_timeout or a commit with writes. Requests the locks
+  // of record_unchanged_row().
+  void lock_unchanged_rows(bool is_for_commit = false);
+  // At READ COMMITTED, call after a speculative run, also if it has failed. Locks its
+  // WriteDependencies with one request. If that has to wait, and the wait might belong under a
+  // routine's handler or before another lock of the run, it starts the final run instead.
   [[nodiscard]] WriteLockResult lock_statement_writes();
+
+  // These are for the writes of a final run, and are in final_run_locks.cc.
+
+  [[nodiscard]] bool is_locking_run() const { return transaction_.is_locking_run(); }
+  // Whether this is a final run, and the existing row `key` has to be locked before a write.
+  [[nodiscard]] bool needs_row_lock(std::string_view key, LockMode mode) const;
+  // Does so. Returns false if it needs no lock.
+  bool lock_written_row(const std::string& key, LockMode mode);
+  // The same for absent keys that the plan is about to write. Beyond the limit on locked rows, they
+  // stay unlocked.
+  bool lock_new_keys(std::span<const std::string> keys, LockMode mode);
+  // Whether lock_written_row() would need no round trip.
+  [[nodiscard]] bool is_row_available(std::string_view key, LockMode mode) const;
+  // Requests the leading free rows of `keys` ahead, without waiting for a holder. Ignores
+  // empty keys.
+  void reserve_written_rows(std::span<const std::string> keys, LockMode mode);
+  // Locks all that the innermost plan has written and referenced so far, with one request. Returns
+  // a key that it has written before its lock, and that has changed since.
+  [[nodiscard]] std::optional<std::string> lock_plan_writes();
+  // Whether lock_new_keys() has left a key of the statement unlocked.
+  [[nodiscard]] bool has_skipped_new_keys() const { return has_skipped_new_keys_; }
+
   // Call before a SKIP LOCKED search after the transaction has left READ COMMITTED. Locks what it
   // has written and referenced since, and retries the statement if its snapshot may lack an earlier
   // holder's commit. Returns false if the search must be certified instead.
   [[nodiscard]] bool lock_writes_before_search();
-  // Whether the transaction has written `key`, which its snapshot lacks and a later commit has
-  // added.
-  [[nodiscard]] bool is_duplicate_insertion(std::string_view key) const;
   // At READ COMMITTED, call before the snapshot is replaced. The commit then validates the rows
   // that have been written without lock_statement_writes().
   void prepare_view_change();
@@ -156,11 +170,22 @@ class TransactionLocks {
                      deferred_write_locks_ ? deferred_write_locks_->get_position() : 0});
   }
   void release_locks_after(std::uint64_t position);
-  // For the retry of a statement: these locks, and those that it has taken for its session, end at
-  // release_unused_locks() or before a wait, unless the next run has asked for them again.
-  void mark_unused_after(std::uint64_t position);
-  // Call when a retried statement is complete.
+  [[nodiscard]] std::uint32_t get_required_lock_count() const {
+    return write_dependencies_ ? write_dependencies_->get_required_lock_count() : 0;
+  }
+
+  // These are for the retry of a statement, and are in final_run_locks.cc.
+
+  // Call before the writes of a speculative run are undone. The final run expects their keys.
+  void record_expected_keys();
+  // Makes these locks, and those that the run has taken for its session, ReservedLocks.
+  void reserve_locks_after(std::uint64_t position);
+  // Reserves the expected keys that are free.
+  void reserve_expected_keys();
+  // Releases the reserved locks that the run has not used. It may take a round trip.
   void release_unused_locks();
+  // Call after that, when a statement is complete.
+  void finish_statement();
 
   // Another transaction with these session locks does not wait for the locks of this one.
   [[nodiscard]] SessionLocks& get_session() { return requester_.get_session(); }
@@ -168,30 +193,19 @@ class TransactionLocks {
 
   // The rest is for this module.
   // Call before each run of an outermost statement.
-  void begin_statement() {
-    conflicting_keys_.clear();
-    session_acquisitions_.clear();
-    write_request_count_ = retry_position_ ? write_request_count_ : 0;
-    due_request_count_ = 0;
-    has_due_grant_ = has_write_before_savepoint_ = false;
-    shared_positions_.clear();
-    shared_error_ = nullptr;
-    removed_key_.reset();
-  }
-  void record_savepoint() { has_write_before_savepoint_ |= has_due_write_locks(); }
+  void begin_statement();
   [[nodiscard]] ReferenceLocks& get_reference_locks() { return reference_locks_; }
-  [[nodiscard]] bool has_due_write_locks() const {
-    return write_dependencies_ && write_dependencies_->has_table_keys();
+  // Whether the running statement has begun a write whose locks it has not requested.
+  [[nodiscard]] bool has_unrequested_locks() const {
+    return write_dependencies_ && write_dependencies_->has_unrequested_locks();
   }
+  // Whether this node has applied every commit that was acknowledged before the statement, because
+  // a lock request has been decided since.
+  [[nodiscard]] bool has_statement_barrier() const { return has_statement_barrier_; }
   // Whether DeferredWriteLocks holds a lock, or has a row of record_unchanged_row().
   [[nodiscard]] bool has_deferred_locks() const {
     return deferred_write_locks_ && (!deferred_write_locks_->get_locks().empty() ||
                                      deferred_write_locks_->has_unchanged_rows());
-  }
-  // Whether a release of the locks after `position` ends all that have set lacks_holder_commits.
-  [[nodiscard]] bool are_contended_locks_after(std::uint64_t position) const {
-    return position <= contended_position_ && session_acquisitions_.empty() &&
-           shared_positions_.upper_bound(position) == shared_positions_.end();
   }
   [[nodiscard]] std::size_t get_request_count() const {
     return held_locks_.get_locks().size() +
@@ -205,9 +219,6 @@ class TransactionLocks {
   // Call before the commit. Throws ConflictError if a key that was written without a lock has
   // changed before the current snapshot.
   void validate_unlocked_writes() const;
-  // Call before a commit with writes, as lock_due_writes() does before another lock. Locks the rows
-  // of record_unchanged_row().
-  void lock_unchanged_rows(bool is_for_commit);
   // Call before the commit. Acquires the exclusions of mode online_at_commit.
   void acquire_deferred_exclusions();
   // Whether a commit depends on a lock of the transaction or its session.
@@ -235,49 +246,56 @@ class TransactionLocks {
 
   [[nodiscard]] TableKeyLock make_table_key_lock(std::shared_ptr<LockHandle> handle);
   [[nodiscard]] WriteDependencies& get_write_dependencies();
+  [[nodiscard]] ReservedLocks& get_reserved_locks();
+  [[nodiscard]] bool has_reserved_locks() const {
+    return reserved_locks_ && !reserved_locks_->is_empty();
+  }
   [[nodiscard]] DeferredWriteLocks& get_deferred_write_locks();
-  void add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request);
   // Returns null if the lock is unavailable.
   [[nodiscard]] std::unique_ptr<LockHandle> request_lock(LockAcquisition acquisition);
-  // Returns null if the lock is unavailable. After a wait, or with `expects_changes`, the
-  // transaction continues only if its snapshot can be refreshed. The pending keys of held_locks_
-  // may be added to `acquisition`.
-  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition& acquisition,
+  // The same. After a wait, or with `expects_changes`, the transaction continues only if its
+  // snapshot can be refreshed.
+  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(const LockAcquisition& acquisition,
                                                          bool expects_changes = true);
+  // Returns null if the request would have to wait for another transaction.
+  [[nodiscard]] std::unique_ptr<LockHandle> request_free_lock(const LockRequest& request);
+  void record_grant(const LockHandle& handle, bool expects_changes);
+  // Takes an explicit lock or the locks of writes from reserved_locks_, or else from the sequencer,
+  // and adds them to held_locks_. Returns false if they are unavailable.
+  [[nodiscard]] bool acquire_keys(LockAcquisition acquisition, bool expects_changes = true);
+  [[nodiscard]] bool has_speculative_writes() const;
+  // Call before every wait for another transaction.
+  void prepare_wait();
+  // Whether that call would start the final run or release a lock.
+  [[nodiscard]] bool must_prepare_wait() const;
+  // In a final run, moves to a snapshot that follows the transaction's grants.
+  void follow_grants();
+  // Empties `request`, which has only keys of tables.
+  void announce_table_keys(LockRequest& request);
+  // Acquires `request` together with the keys of its tables.
+  void acquire_write_locks(LockRequest request);
+  // Adds `request` to reserved_locks_ if it is free.
+  void try_reserve_keys(LockRequest request);
   // Returns a request that is granted or final. See WriterExclusionMode::online.
   [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);
   // Waits for the current holders only, and delays nobody. Throws 55P03 at `deadline`.
   void wait_for_holders(LockRequest request, std::optional<MonotonicTime> deadline);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   [[nodiscard]] bool may_reuse_locks() const;
-  // Call before adding a lock that another transaction may have held since the snapshot.
-  void record_earlier_holder();
-  void request_due_locks();
   void roll_back_locks(std::uint64_t position);
   // See DeferredWriteLocks::lock_writes().
   bool lock_unlocked_writes(bool is_for_commit);
   void release_deferred_write_locks();
-  void wait_for_removed_key();
   // Those of held_locks_ and of deferred_write_locks_, which the commit depends on.
   void visit_required_locks(absl::FunctionRef<void(LockHandle&)> visit) const;
-
-  // These are in inherited_locks.cc.
-  [[nodiscard]] bool may_release_inherited_locks() const;
-  // Returns null if the request would have to wait for another transaction.
-  [[nodiscard]] std::unique_ptr<LockHandle> request_free_lock(const LockRequest& request);
-  // Releases the keys that the run has not used yet. The pending ones are added to `request`.
-  void release_inherited_locks(LockRequest* request);
-  // A rollback to an earlier position makes the pending keys unused again. Precondition: they
-  // have become pending since lock_due_writes(), so no write depends on them.
-  void confirm_explicit_use();
-  void erase_unused_locks();
   void erase_unused_session_locks();
-  void finish_retry();
 
   RunningTransaction& transaction_;
   LockRequester requester_;
   ImplicitLocks implicit_locks_{transaction_, requester_};
   HeldLocks held_locks_;
+  // Null until a statement reserves a lock.
+  std::unique_ptr<ReservedLocks> reserved_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;
   ReferenceLocks reference_locks_{transaction_, requester_, held_locks_,
                                   implicit_locks_.get_referenced_rows()};
@@ -291,26 +309,15 @@ class TransactionLocks {
   // scope.
   std::vector<std::string> conflicting_keys_;
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
-  // Of lock_statement_writes(), in all runs of the running statement.
-  int write_request_count_ = 0;
-  // Of lock_due_writes(), in this run.
-  int due_request_count_ = 0;
-  // A savepoint follows a write that lock_statement_writes() has yet to lock.
-  bool has_write_before_savepoint_ = false;
-  // The requests of lock_due_writes() in that state. No rollback within the run releases them, and
-  // the error of one fails the run.
-  std::set<std::uint64_t> shared_positions_;
-  std::exception_ptr shared_error_;
-  // lock_due_writes() has had a grant since lock_statement_writes().
-  bool has_due_grant_ = false;
-  // For wait_before_retry().
-  std::optional<std::string> removed_key_;
-  // Precedes every lock that has set lacks_holder_commits.
-  std::uint64_t contended_position_ = 0;
+  // The keys that the final run will probably need, and that are neither held nor reserved.
+  std::unique_ptr<LockRequest> expected_keys_;
+  bool has_statement_barrier_ = false;
+  // The speculative run has taken a lock before those of its earlier writes.
+  bool has_early_lock_ = false;
+  bool has_skipped_new_keys_ = false;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
-  // The position before the running statement, if that is being retried.
-  std::optional<std::uint64_t> retry_position_;
+  // Of the running statement.
   int retry_count_ = 0;
   // LockClient::get_loss_count() when no lock of the transaction had been lost.
   std::uint64_t checked_loss_count_ = 0;

@@ -1,6 +1,7 @@
 #include "transaction/locks/write_dependencies.h"
 
 #include <algorithm>
+#include <array>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -85,7 +86,9 @@ auto WriteDependencies::find_index(std::string_view key) const -> const IndexMap
 void WriteDependencies::add_reference(std::string_view prefix, std::string_view key) {
   declare_index(prefix, IndexLocking::all_keys);
   if (transaction_.writes.find(key, transaction_.writes.get_position()) == nullptr) {
-    existing_keys_.add_interval(make_interval(key));
+    if (!transaction_.is_locking_run()) {
+      existing_keys_.add_interval(make_interval(key));
+    }
     require_lock(key, LockMode::row_share);
   }
 }
@@ -108,8 +111,10 @@ void WriteDependencies::add_predecessor_search(KeyInterval range) {
 }
 
 void WriteDependencies::require_lock(std::string_view key, LockMode mode) {
-  if (add_missing_lock(key, mode) && !locks_existing_keys_) {
-    locks_existing_keys_ = read_row(*transaction_.snapshot, key, nullptr).is_present();
+  if (add_missing_lock(key, mode)) {
+    ++required_lock_count_;
+    locks_existing_keys_ =
+        locks_existing_keys_ || read_row(*transaction_.snapshot, key, nullptr).is_present();
   }
 }
 
@@ -117,15 +122,15 @@ void WriteDependencies::require_interval_lock(const KeyInterval& keys, LockMode 
   if (keys.is_single_key()) {
     require_lock(keys.begin, mode);
   } else {
-    required_locks_[{find_index(keys.begin).first, mode}].add_interval(keys);
+    scopes_.back().required_locks[{find_index(keys.begin).first, mode}].add_interval(keys);
   }
 }
 
 bool WriteDependencies::add_missing_lock(std::string_view key, LockMode mode) {
-  if (transaction_.uncommitted_keys.contains_key(key) || held_locks_.use_lock(key, mode)) {
+  if (transaction_.uncommitted_keys.contains_key(key) || held_locks_.holds_key(key, mode)) {
     return false;
   }
-  required_locks_[{find_index(key).first, mode}].add_interval(make_interval(key));
+  scopes_.back().required_locks[{find_index(key).first, mode}].add_interval(make_interval(key));
   return true;
 }
 
@@ -146,49 +151,68 @@ void WriteDependencies::visit_writes(
   }
 }
 
-void WriteDependencies::require_write_locks(Statement& statement, std::size_t max_key_count) {
-  std::size_t key_count = 0;
-  std::size_t key_size = 0;
-  visit_writes(statement, [&](const BufferedWrite& write, IndexLocking) {
-    ++key_count;
-    key_size += write.mutation.key.size() + sizeof(std::uint32_t);
-  });
-  // Ranges around new keys would block the writers of all rows between them.
-  const bool locks_new_keys = key_count <= max_key_count && key_size <= max_exact_size;
-  const WriteBuffer& writes = transaction_.writes;
-  visit_writes(statement, [&](const BufferedWrite& write, IndexLocking locking) {
-    const std::string_view key = write.mutation.key;
-    const RowVersion version = read_row(*transaction_.snapshot, key, nullptr);
-    if (write.previous_version == nullptr) {
-      statement.written_versions.add_version(version);
-    }
-    if (!version.is_present() && (!locks_new_keys || locking == IndexLocking::existing_keys)) {
-      (locks_new_keys ? statement.has_generated_keys : statement.has_unlocked_keys) = true;
-      return;
-    }
-    const bool is_removed =
-        write.mutation.kind == MutationKind::remove &&
-        writes.find(key, writes.get_position())->mutation.kind == MutationKind::remove;
-    if (add_missing_lock(key, is_removed ? LockMode::exclusive : LockMode::share_row_exclusive)) {
-      statement.locks_existing_keys |= version.is_present();
-    }
-  });
+std::size_t WriteDependencies::get_max_key_count() const {
+  const std::size_t limit =
+      transaction_.services.lock_client.get_table_size() < max_lock_table_size / 2
+          ? max_locked_row_count
+          : reduced_locked_row_count;
+  return limit - std::min(limit, held_locks_.get_interval_count());
 }
 
-bool WriteDependencies::add_required_locks(LockRequest& request, std::size_t max_key_count) {
+void WriteDependencies::require_write_locks(std::span<Statement* const> statements) {
+  std::size_t key_count = 0;
+  std::size_t key_size = 0;
+  for (const Statement* statement : statements) {
+    visit_writes(*statement, [&](const BufferedWrite& write, IndexLocking) {
+      ++key_count;
+      key_size += write.mutation.key.size() + sizeof(std::uint32_t);
+    });
+  }
+  // Ranges around new keys would block the writers of all rows between them.
+  const bool locks_new_keys =
+      key_count == 0 || (key_size <= max_exact_size && has_room_for(key_count));
+  const WriteBuffer& writes = transaction_.writes;
+  for (Statement* statement : statements) {
+    statement->has_unlocked_keys = statement->has_unlocked_searches = false;
+    visit_writes(*statement, [&](const BufferedWrite& write, IndexLocking locking) {
+      const std::string_view key = write.mutation.key;
+      const RowVersion version = read_row(*transaction_.snapshot, key, nullptr);
+      if (write.previous_version == nullptr && !statement->is_pending) {
+        statement->written_versions.add_version(version);
+      }
+      if (!version.is_present() && (!locks_new_keys || locking == IndexLocking::existing_keys)) {
+        (locks_new_keys ? statement->has_generated_keys : statement->has_unlocked_keys) = true;
+        return;
+      }
+      const BufferedWrite* last_write = write.mutation.kind == MutationKind::remove
+                                            ? writes.find(key, writes.get_position())
+                                            : nullptr;
+      const bool is_removed =
+          last_write != nullptr && last_write->mutation.kind == MutationKind::remove;
+      if (add_missing_lock(key, is_removed ? LockMode::exclusive : LockMode::share_row_exclusive)) {
+        statement->locks_existing_keys |= version.is_present();
+      }
+    });
+  }
+}
+
+bool WriteDependencies::add_locks(LockGroups locks, LockRequest& request) {
+  request = {.kind = LockKind::modification};
+  if (locks.empty()) {
+    return true;
+  }
   std::map<std::pair<std::string_view, LockMode>, KeyIntervalSet> groups;
   std::size_t key_count = 0;
   std::size_t request_size = 0;
   bool is_widened = false;
-  for (auto& [group, collector] : std::exchange(required_locks_, {})) {
+  for (auto& [group, collector] : locks) {
     const KeyIntervalSet& keys = groups[group] = collector.take_intervals();
     key_count += keys.get_intervals().size();
     request_size += encode(keys).size();
     is_widened |= has_ranges(keys);
   }
-  is_widened |= key_count > max_key_count || request_size > max_request_size;
+  is_widened |= !has_room_for(key_count) || request_size > max_request_size;
   widened_request_count_ += is_widened ? 1 : 0;
-  request = {.kind = LockKind::modification, .mode = LockMode::row_share};
   for (auto& [group, keys] : groups) {
     const auto [prefix, mode] = group;
     if (is_widened) {
@@ -197,52 +221,34 @@ bool WriteDependencies::add_required_locks(LockRequest& request, std::size_t max
                  : KeyIntervalSet(keys.get_intervals(),
                                   prefix.empty() ? undeclared_widened_size : widened_size);
     }
-    std::ranges::copy(keys.get_intervals(), std::back_inserter(request.intervals));
-    request.interval_modes.resize(request.intervals.size(), mode);
-    request.mode = std::max(request.mode, mode);
+    for (const KeyInterval& interval : keys.get_intervals()) {
+      append_interval(request, interval, mode);
+    }
   }
   return !is_widened;
 }
 
-bool WriteDependencies::make_request(Statement& statement, LockRequest& request) {
-  if (const BufferedWrite* write = transaction_.writes.get_last_write();
-      write != nullptr && write->position >= statement.start.write_count) {
-    statement.last_write = write;
-  }
-  if (statement.last_write == nullptr && required_locks_.empty()) {
-    return true;
-  }
-  const std::size_t limit =
-      transaction_.services.lock_client.get_table_size() < max_lock_table_size / 2
-          ? max_locked_row_count
-          : reduced_locked_row_count;
-  const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
-  require_write_locks(statement, max_key_count);
-  const bool is_exact = add_required_locks(request, max_key_count);
-  statement.locks_only_tables = request.intervals.empty();
-  for (const std::string& key : table_keys_) {
-    // Using a request of an earlier run for this key would keep its rows locked.
-    if (constexpr LockMode mode = LockMode::row_exclusive;
-        !held_locks_.use_retained_lock(key, mode)) {
-      request.intervals.push_back(make_interval(key));
-      request.interval_modes.push_back(mode);
-      request.mode = std::max(request.mode, mode);
+void WriteDependencies::add_table_keys(LockRequest& request) const {
+  for (const std::string& key : scopes_.back().table_keys) {
+    if (!held_locks_.holds_key(key, LockMode::row_exclusive)) {
+      append_interval(request, make_interval(key), LockMode::row_exclusive);
     }
   }
-  return is_exact;
 }
 
-bool WriteDependencies::take_due_locks(const ChangingRows& changing_rows, LockRequest& request) {
-  for (const auto& [key, mode] : changing_rows) {
-    require_lock(key, mode);
+LockRequest WriteDependencies::make_key_request(std::span<const std::string> keys, LockMode mode) {
+  LockGroups locks;
+  for (const std::string& key : keys) {
+    if (!transaction_.uncommitted_keys.contains_key(key) && !held_locks_.holds_key(key, mode)) {
+      locks[{find_index(key).first, mode}].add_interval(make_interval(key));
+    }
   }
-  Statement part{.start = std::exchange(due_position_, transaction_.writes.get_position())};
-  const bool is_exact = make_request(part, request);
-  locks_existing_keys_ |= part.locks_existing_keys;
-  return is_exact;
+  LockRequest request;
+  add_locks(std::move(locks), request);
+  return request;
 }
 
-WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
+WriteDependencies::Statement WriteDependencies::detach_statement() {
   const WriteBuffer& writes = transaction_.writes;
   Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
                       .start = std::exchange(start_, writes.get_position()),
@@ -251,13 +257,91 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
                       .guarded_searches = guarded_searches_.take_intervals(),
                       .predecessor_searches = std::exchange(predecessor_searches_, {}),
                       .locks_existing_keys = std::exchange(locks_existing_keys_, false)};
-  due_position_ = start_;
+  if (const BufferedWrite* write = writes.get_last_write();
+      write != nullptr && write->position >= statement.start.write_count) {
+    statement.last_write = write;
+  }
   if (has_ranges(statement.existing_keys)) {
     statement.snapshot = transaction_.snapshot;
   }
-  const absl::Cleanup clear_table_keys = [this] { table_keys_.clear(); };
-  make_request(statement, request);
   return statement;
+}
+
+WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
+  Statement statement = detach_statement();
+  require_write_locks(std::array{&statement});
+  add_locks(std::exchange(scopes_.back().required_locks, {}), request);
+  return statement;
+}
+
+bool WriteDependencies::make_request(LockRequest& request) {
+  Statement statement = detach_statement();
+  require_write_locks(std::array{&statement});
+  return add_locks(std::exchange(scopes_.back().required_locks, {}), request);
+}
+
+void WriteDependencies::close_unlocked_statement(bool is_pending) {
+  Statement statement = detach_statement();
+  if (!is_pending) {
+    scopes_.back() = {};
+  }
+  if (statement.last_write == nullptr) {
+    return;
+  }
+  visit_writes(statement, [&](const BufferedWrite& write, IndexLocking) {
+    if (write.previous_version == nullptr) {
+      statement.written_versions.add_version(
+          read_row(*transaction_.snapshot, write.mutation.key, nullptr));
+    }
+  });
+  statement.has_unlocked_keys = statement.has_unlocked_searches = true;
+  statement.is_pending = is_pending;
+  add_statement(std::move(statement));
+}
+
+void WriteDependencies::begin_plan() {
+  close_unlocked_statement(/*is_pending=*/true);
+  scopes_.push_back({.statement_index = statements_.size()});
+}
+
+void WriteDependencies::end_plan() noexcept {
+  // Only a plan that has failed, or has left READ COMMITTED, leaves anything.
+  for (std::size_t index = scopes_.back().statement_index; index < statements_.size(); ++index) {
+    statements_[index].is_pending = false;
+  }
+  scopes_.pop_back();
+  existing_keys_ = searches_ = guarded_searches_ = {};
+  predecessor_searches_.clear();
+}
+
+void WriteDependencies::make_plan_request(LockRequest& request) {
+  close_unlocked_statement(/*is_pending=*/true);
+  require_write_locks(list_pending_statements());
+  add_locks(std::exchange(scopes_.back().required_locks, {}), request);
+}
+
+std::optional<std::string> WriteDependencies::finish_plan_request() {
+  for (Statement* statement : list_pending_statements()) {
+    // The searches for children have followed the locks of their parents.
+    if (statement->snapshot_sequence_number != transaction_.snapshot->get_sequence_number()) {
+      if (auto key = find_changed_key(*statement, *transaction_.snapshot, false)) {
+        return key;
+      }
+    }
+    statement->is_pending = false;
+  }
+  scopes_.back().statement_index = statements_.size();
+  return std::nullopt;
+}
+
+std::vector<WriteDependencies::Statement*> WriteDependencies::list_pending_statements() {
+  std::vector<Statement*> pending_statements;
+  for (std::size_t index = scopes_.back().statement_index; index < statements_.size(); ++index) {
+    if (statements_[index].is_pending) {
+      pending_statements.push_back(&statements_[index]);
+    }
+  }
+  return pending_statements;
 }
 
 std::optional<std::string> WriteDependencies::find_row(

@@ -46,13 +46,14 @@ class WriteDependencies {
   // Ignores the writes before `start`.
   WriteDependencies(RunningTransaction& transaction, HeldLocks& held_locks,
                     WritePosition start = {})
-      : transaction_(transaction), held_locks_(held_locks), start_(start), due_position_(start) {}
+      : transaction_(transaction), held_locks_(held_locks), start_(start) {}
 
   // The running statement reports these. Its written keys come from the write buffer.
 
   // The keys of an index that is not declared are all locked.
   void declare_index(std::string_view prefix, IndexLocking locking);
-  // The statement relies on the existence of `key`, whose index has `prefix`.
+  // The statement relies on the existence of `key`, whose index has `prefix`. A final run must
+  // read it again once has_required_locks() is false.
   void add_reference(std::string_view prefix, std::string_view key);
   // The statement relies on the version of the existing `key`, without writing it.
   void add_unchanged_key(std::string_view key);
@@ -61,7 +62,7 @@ class WriteDependencies {
   // The same for a single key or a range.
   void require_interval_lock(const KeyInterval& keys, LockMode mode);
   // For a key that stands for a table. It is locked in mode row_exclusive beside the rows.
-  void require_table_lock(std::string key) { table_keys_.insert(std::move(key)); }
+  void require_table_lock(std::string key) { scopes_.back().table_keys.insert(std::move(key)); }
   // The statement relies on no key being added to `range` once its locks are granted.
   void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
   // The same where the lock is that of an absent key, which the statement removes and may leave
@@ -70,11 +71,21 @@ class WriteDependencies {
   // Such a search that relies only on the last key of `range` being an old one.
   void add_predecessor_search(KeyInterval range);
 
+  // Whether a call of those methods has named a key that the transaction does not hold.
+  [[nodiscard]] bool has_required_locks() const { return !scopes_.back().required_locks.empty(); }
+
   // The rest is for TransactionLocks.
 
-  // Whether the running statement has begun to modify a table.
-  [[nodiscard]] bool has_table_keys() const { return !table_keys_.empty(); }
+  // Whether the running statement has begun a write whose locks it has not requested.
+  [[nodiscard]] bool has_unrequested_locks() const {
+    const BufferedWrite* write = transaction_.writes.get_last_write();
+    return !scopes_.back().table_keys.empty() || has_required_locks() ||
+           (write != nullptr && write->position >= start_.write_count);
+  }
+  // Increases with every key that has_required_locks() counts.
+  [[nodiscard]] std::uint32_t get_required_lock_count() const { return required_lock_count_; }
 
+  // The part of a statement that has read one snapshot.
   struct Statement {
     SequenceNumber snapshot_sequence_number;
     // Its writes, from the last one back to the first at or after `start`.
@@ -95,19 +106,41 @@ class WriteDependencies {
     bool locks_existing_keys = false;
     // Those need no lock, and do not count as unlocked.
     bool has_generated_keys = false;
-    // Its request has only keys of require_table_lock().
-    bool locks_only_tables = false;
+    // A running plan of a final run has yet to request its locks.
+    bool is_pending = false;
   };
-  // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
+  // Returns the dependencies since the last call, and assigns the keys that need a lock to
+  // `request`, except those of add_table_keys().
   [[nodiscard]] Statement take_statement(LockRequest& request);
-  // Within a statement, assigns to `request` the locks that have become due since the last call.
-  // take_statement() asks again only for the written keys, so the others must stay locked while
-  // their writes remain. Returns false if `request` has been widened.
-  [[nodiscard]] bool take_due_locks(const ChangingRows& changing_rows, LockRequest& request);
+  // Appends the keys of require_table_lock() that the transaction does not hold.
+  void add_table_keys(LockRequest& request) const;
+  void clear_table_keys() { scopes_.back().table_keys.clear(); }
+  // Assigns the keys that need a lock to `request`. Returns false if it has widened them.
+  [[nodiscard]] bool make_request(LockRequest& request);
+  // Requests those of `keys` that the transaction does not hold, widened beyond the limits.
+  [[nodiscard]] LockRequest make_key_request(std::span<const std::string> keys, LockMode mode);
+  // Whether the transaction may lock `key_count` more keys one by one.
+  [[nodiscard]] bool has_room_for(std::size_t key_count) const {
+    return key_count <= get_max_key_count();
+  }
+  // Call before the snapshot is replaced. The commit validates the writes since take_statement(),
+  // unless `is_pending` and their plan locks them.
+  void close_unlocked_statement(bool is_pending);
+
+  // In a final run, each writing plan locks its own keys, so that no request happens under the
+  // savepoint or the lock_timeout of a routine that it calls. Plans nest.
+  void begin_plan();
+  void end_plan() noexcept;
+  // Assigns the keys of the innermost plan that need a lock, except those of add_table_keys().
+  void make_plan_request(LockRequest& request);
+  // Call when the snapshot follows their grant. Returns the first changed key, as
+  // find_changed_key() does.
+  [[nodiscard]] std::optional<std::string> finish_plan_request();
+  // Call before each outermost statement.
+  void begin_statement() { scopes_.back().statement_index = statements_.size(); }
+
   // take_statement() has returned the earlier writes.
   [[nodiscard]] WritePosition get_start() const { return start_; }
-  // Whether a request of the running statement includes a key that its snapshot has.
-  [[nodiscard]] bool locks_existing_keys() const { return locks_existing_keys_; }
   // Nullopt if the statement would have had the same effect in `later`. The key is empty if it is
   // not known.
   [[nodiscard]] std::optional<std::string> find_changed_key(const Statement& statement,
@@ -134,6 +167,13 @@ class WriteDependencies {
   using IndexMap = std::map<std::string, IndexLocking, std::less<>>;
   // By index prefix and mode.
   using LockGroups = std::map<std::pair<std::string_view, LockMode>, IntervalCollector>;
+  // What one plan of a final run, or else the whole statement, has yet to request.
+  struct Scope {
+    LockGroups required_locks;
+    std::set<std::string> table_keys;
+    // Its pending elements of statements_ have at least this index.
+    std::size_t statement_index = 0;
+  };
 
   [[nodiscard]] const IndexMap::value_type& find_index(std::string_view key) const;
   // Omits the keys that need no lock.
@@ -141,11 +181,14 @@ class WriteDependencies {
                     absl::FunctionRef<void(const BufferedWrite&, IndexLocking)> visit) const;
   // Returns false if the transaction has that lock.
   bool add_missing_lock(std::string_view key, LockMode mode);
-  void require_write_locks(Statement& statement, std::size_t max_key_count);
+  [[nodiscard]] std::size_t get_max_key_count() const;
+  // Returns the dependencies since the last call, without written_versions.
+  [[nodiscard]] Statement detach_statement();
+  [[nodiscard]] std::vector<Statement*> list_pending_statements();
+  // Also assigns their flags, and the written_versions of those that are not pending.
+  void require_write_locks(std::span<Statement* const> statements);
   // Returns false if it has widened the keys.
-  bool add_required_locks(LockRequest& request, std::size_t max_key_count);
-  // Assigns every missing lock of `statement`. Returns false if it has widened the keys.
-  bool make_request(Statement& statement, LockRequest& request);
+  bool add_locks(LockGroups locks, LockRequest& request);
   [[nodiscard]] std::optional<std::string> find_removed_key(const Statement& statement,
                                                             const Snapshot& later) const;
   [[nodiscard]] std::optional<std::string> find_row(
@@ -162,15 +205,14 @@ class WriteDependencies {
 
   // Of the running statement.
   WritePosition start_;
-  // take_due_locks() has returned the earlier writes.
-  WritePosition due_position_;
   IntervalCollector existing_keys_;
   IntervalCollector searches_;
   IntervalCollector guarded_searches_;
   std::vector<KeyInterval> predecessor_searches_;
-  std::set<std::string> table_keys_;
   bool locks_existing_keys_ = false;
-  LockGroups required_locks_;
+  std::uint32_t required_lock_count_ = 0;
+  // The last is the innermost.
+  std::vector<Scope> scopes_ = std::vector<Scope>(1);
 };
 
 }  // namespace quorate

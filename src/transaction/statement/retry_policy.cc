@@ -1,5 +1,7 @@
 #include "transaction/statement/retry_policy.h"
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr EffectSet retainable_effects =
     replayable_effects | EffectSet{row_lock, setting_change, notification};
 constexpr EffectSet transactional_effects =
     retainable_effects | EffectSet{schema_change, outdated_view, origin_dependency};
+constexpr EffectSet discardable_effects = transactional_effects | EffectSet{session_lock};
 
 bool can_retry_transaction(const RetryState& state, EffectSet effects) {
   return state.has_restart_point && state.transaction_retry_count < max_transaction_retry_count &&
@@ -22,7 +25,11 @@ bool can_retry_transaction(const RetryState& state, EffectSet effects) {
 
 bool can_discard_statement(const RetryState& state) {
   return state.is_statement_output_buffered &&
-         state.statement_effects.is_subset_of(transactional_effects | EffectSet{session_lock});
+         state.statement_effects.is_subset_of(discardable_effects);
+}
+
+bool is_irreversible(Effect effect) {
+  return !discardable_effects.contains(effect);
 }
 
 bool can_replay_statement(EffectSet effects) {
@@ -30,6 +37,11 @@ bool can_replay_statement(EffectSet effects) {
 }
 
 Recovery choose_recovery(RetryReason reason, const RetryState& state) {
+  if (state.is_final_run && reason != RetryReason::changed_dependency &&
+      reason != RetryReason::conflict) {
+    QUORATE_ASSERT(reason != RetryReason::changed_rows, "a final run has used a stale row");
+    return Recovery::none;
+  }
   const bool can_repeat =
       can_discard_statement(state) && state.statement_retry_count < max_statement_retry_count;
   const bool can_repeat_later = can_repeat && state.can_refresh_snapshot;
@@ -43,6 +55,7 @@ Recovery choose_recovery(RetryReason reason, const RetryState& state) {
     case RetryReason::forced_transaction_retry:
       return retry_transaction_or(Recovery::none);
     case RetryReason::changed_rows:
+    case RetryReason::changed_dependency:
       return can_repeat_later ? Recovery::retry_statement : retry_transaction_or(Recovery::none);
     case RetryReason::uncertified_search:
       // On a pinned snapshot, the next run certifies its search instead.
@@ -53,12 +66,11 @@ Recovery choose_recovery(RetryReason reason, const RetryState& state) {
                                                                         : Recovery::validate_reads);
     case RetryReason::schema_error:
     case RetryReason::implicit_lock:
-    case RetryReason::polled_rows:
       return can_repeat_later ? Recovery::retry_statement : Recovery::none;
     case RetryReason::long_statement:
       return can_repeat_later && state.statement_retry_count == 0 ? Recovery::retry_statement
                                                                   : Recovery::none;
-    case RetryReason::unlocked_writes:
+    case RetryReason::abandoned_speculation:
     case RetryReason::forced_statement_retry:
       return can_repeat ? Recovery::retry_statement : Recovery::none;
   }

@@ -28,10 +28,11 @@ enum class RetryReason : std::uint8_t {
   irreversible_effect,
   // An implicit lock was granted, which helps only on a later snapshot.
   implicit_lock,
-  // A routine needs a later snapshot, which its transaction has given up at an unlocked write.
-  unlocked_writes,
-  // A routine keeps reading rows that have changed, and a running write pins the snapshot.
-  polled_rows,
+  // A speculative run cannot continue.
+  abandoned_speculation,
+  // Something that no lock protects has changed: a schema object, a deadline, a key that is
+  // written without a lock, or the primary key of a row that a final run has waited for.
+  changed_dependency,
   // A statement reads many rows, which it need not certify on a snapshot that does not lag.
   long_statement,
   // quorate.force_retry.
@@ -60,6 +61,8 @@ struct RetryState {
   bool can_refresh_snapshot = false;
   // A statement's retry need not validate the earlier statements.
   bool is_read_committed = false;
+  // The run is StatementRun::final, and has begun after a barrier.
+  bool is_final_run = false;
   // The transaction is implicit, its messages and output are still buffered, and
   // quorate.retry_implicit_transactions is on.
   bool has_restart_point = false;
@@ -70,6 +73,8 @@ struct RetryState {
 [[nodiscard]] Recovery choose_recovery(RetryReason reason, const RetryState& state);
 // Whether a subtransaction can undo the statement without a trace.
 [[nodiscard]] bool can_discard_statement(const RetryState& state);
+// Whether `effect` prevents that.
+[[nodiscard]] bool is_irreversible(Effect effect);
 // Whether the sequencer can run a statement with `effects` again.
 [[nodiscard]] bool can_replay_statement(EffectSet effects);
 [[nodiscard]] ReplayPolicy choose_replay_policy(const RetryState& state);
@@ -77,14 +82,12 @@ struct RetryState {
 // Unwinds to a frame's RetryController for retry_statement, and to the connection for
 // retry_transaction. It is no error, so nothing else may catch it.
 struct RetryRequest : std::exception {
-  RetryRequest(RetryReason retry_reason, Recovery chosen_recovery, bool is_for_nested_frame = false)
-      : reason(retry_reason), recovery(chosen_recovery), is_nested(is_for_nested_frame) {}
+  RetryRequest(RetryReason retry_reason, Recovery chosen_recovery)
+      : reason(retry_reason), recovery(chosen_recovery) {}
   [[nodiscard]] const char* what() const noexcept override { return "unhandled retry request"; }
 
   RetryReason reason;
   Recovery recovery;
-  // Otherwise the controller is that of the outermost frame.
-  bool is_nested;
 };
 
 // Runs a frame, and catches its RetryRequest.

@@ -29,6 +29,7 @@ METRIC_NAMES = {
     "transaction": "quorate_transaction_retries_total",
     "replay": "quorate_replays_total",
     "rows": "quorate_replayed_rows_total",
+    "final_run": "quorate_statement_retries_total",
 }
 FEATURES = {
     **TOPICS,
@@ -163,7 +164,8 @@ def test_forced_retries_change_nothing(create_cluster, mode):
     part_index = list(METRIC_NAMES).index(mode)
     for feature, templates in FEATURES.items():
         for seed in list_seeds(part_index, len(ISOLATION_LEVELS)):
-            case = Case(feature, templates, ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)])
+            level = ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)]
+            case = Case(feature, templates, "read committed" if mode == "final_run" else level)
             compare_sessions(subject, reference, mode, case, seed)
 
     forced_count, ordinary_count = (

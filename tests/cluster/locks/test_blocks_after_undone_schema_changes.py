@@ -46,10 +46,7 @@ def test_block_without_writes_is_not_certified(sessions):
     "statement",
     [
         "TRUNCATE staged",
-        pytest.param(
-            "CREATE TABLE IF NOT EXISTS rooms ()",
-            marks=pytest.mark.known_bug("the commit does not distinguish temporary writes"),
-        ),
+        "CREATE TABLE IF NOT EXISTS rooms ()",
     ],
 )
 def test_temporary_writes_certify_no_query(sessions, statement):

@@ -56,7 +56,6 @@ def test_other_change_of_timeout_does_not_bound_earlier_write(sessions, form, se
     check_write_outlasts_timeout(sessions, form, set_timeout, "OTHERS")
 
 
-@pytest.mark.known_bug("an implicit transaction has left the level at its write", strict=False)
 @pytest.mark.parametrize("form", ["{}", "BEGIN; {}; COMMIT"], ids=["autocommit", "control"])
 def test_row_lock_of_function_does_not_bound_earlier_write(sessions, form):
     sessions.create_schema(

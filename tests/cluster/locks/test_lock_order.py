@@ -117,25 +117,21 @@ def test_trigger_catches_timeout_of_write_in_its_own_block(sessions):
 
 
 @pytest.mark.parametrize("last_action", ["COMMIT", "ROLLBACK"])
-def test_handler_keeps_parent_that_retry_has_requested_again(sessions, last_action):
-    """The second run waits for row 2 within the handler's block, without its inherited parent."""
+def test_handler_keeps_parent_that_precedes_its_wait(sessions, last_action):
+    """One request has reserved the parent and row 3, of which the wait for row 2 releases one."""
     sessions.create_schema(
         f"""{COUNTERS} INSERT INTO counters VALUES (3, 99), (4, 99);
         CREATE TABLE parcels (id int PRIMARY KEY, counter int REFERENCES counters);
         CREATE FUNCTION add_parcel() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
           INSERT INTO parcels VALUES (1, 4);
-          UPDATE counters SET n = n + 1 WHERE id = (SELECT id FROM counters ORDER BY n, id LIMIT 1);
-          BEGIN PERFORM FROM counters WHERE id = 3 FOR UPDATE; RAISE 'rejected';
+          BEGIN UPDATE counters SET n = n + 1 WHERE id IN (2, 3); RAISE 'rejected';
           EXCEPTION WHEN raise_exception THEN NULL; END;
+          UPDATE counters SET n = n + 1 WHERE id IN (2, 3);
         END $$"""
     )
-    first = sessions.begin_block(0, "UPDATE counters SET n = 10 WHERE id = 1")
-    second = sessions.begin_block(2, "UPDATE counters SET n = 1 WHERE id = 2")
-    caller = sessions.begin_block(1)
-    call = sessions.start_blocked_statement(caller, "SELECT add_parcel()", first)
-    first.execute("COMMIT")
-    sessions.wait_until_blocked(call, caller, second)
-    second.execute(last_action)
+    holder = sessions.begin_block(2, "UPDATE counters SET n = 1 WHERE id = 2")
+    call = sessions.start_blocked_statement(sessions.begin_block(1), "SELECT add_parcel()", holder)
+    holder.execute(f"UPDATE counters SET n = 1 WHERE id = 3; {last_action}")
     assert call.result().sqlstate == SUCCESS
     assert not is_row_free(sessions.open_connection(), 4)
 

@@ -21,22 +21,16 @@ def check_holder_can_lock_later_row(holder, call, row_id):
     assert (sqlstate, call.result().sqlstate) == (SUCCESS, SUCCESS)
 
 
-@pytest.mark.known_bug("a statement keeps its inherited locks after 32 runs, or if it runs alone")
 @pytest.mark.parametrize(
-    ("statement", "run_count"),
-    [
-        pytest.param(f"SELECT {LOCK_ZERO_ROWS}", 3, id="control"),
-        pytest.param(f"SELECT {LOCK_ZERO_ROWS}", 35, id="many_runs"),
-        pytest.param("SELECT run_body()", 2, id="routine"),
-    ],
+    "statement", [f"SELECT {LOCK_ZERO_ROWS}", "SELECT run_body()"], ids=["statement", "routine"]
 )
-def test_retry_waits_without_later_rows(sessions, statement, run_count):
-    """While each run waits, an earlier row begins to match."""
+def test_final_run_waits_without_later_rows(sessions, statement):
+    """While the first run waits, an earlier row begins to match."""
     function = define_function(f"PERFORM {LOCK_ZERO_ROWS}", "SET lock_timeout = '1min'")
     sessions.create_schema(COUNTERS + function)
     writer, caller = sessions.open_connection(1), sessions.begin_block(1)
     holder = call = None
-    for row_id in range(run_count, 0, -1):
+    for row_id in (2, 1):
         update = f"UPDATE counters SET n = 0 WHERE id = {row_id}"
         writer.execute(update)
         previous_holder, holder = holder, sessions.begin_block(0, update)
@@ -48,7 +42,6 @@ def test_retry_waits_without_later_rows(sessions, statement, run_count):
     check_holder_can_lock_later_row(holder, call, 2)
 
 
-@pytest.mark.known_bug("a statement locks its writes before at most 1,024 other locks")
 @pytest.mark.parametrize("lock_count", [pytest.param(3, id="control"), 1024])
 def test_write_is_locked_before_later_lock(sessions, lock_count):
     body = f"""FOR i IN 1..{lock_count} LOOP
@@ -75,7 +68,6 @@ def test_unlocked_write_is_locked_before_later_lock(sessions, write_count):
     check_holder_can_lock_later_row(holder, call, 2)
 
 
-@pytest.mark.known_bug("one request locks the writes before and after the handler's savepoint")
 @pytest.mark.parametrize(
     "statement",
     [
@@ -95,7 +87,6 @@ def test_handler_releases_lock_of_undone_write(sessions, statement):
     assert try_execute(other, f"SELECT {LOCK_ROW.format(1)} NOWAIT").sqlstate == "55P03"
 
 
-@pytest.mark.known_bug("a routine's schema statement locks its table before the earlier writes")
 @pytest.mark.parametrize(
     "statement",
     [

@@ -80,7 +80,6 @@ def test_linearizable_queries_share_round_trips(start_cluster):
     assert try_execute(connection, block).sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("a batch of writes is locked after pg_advisory_unlock in these forms")
 @pytest.mark.parametrize(
     "ending",
     [
@@ -95,7 +94,6 @@ def test_batch_is_locked_before_release(sessions, ending):
     check_call_follows_holder(sessions, CALLS["autocommit"], INCREMENT)
 
 
-@pytest.mark.known_bug("the statement of a trigger cannot run again after pg_advisory_unlock")
 def test_trigger_sees_commit_of_holder(sessions):
     create_routines(sessions, "NULL")
     sessions.open_connection(

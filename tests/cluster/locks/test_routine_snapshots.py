@@ -100,7 +100,7 @@ def test_calling_query_and_loop_keep_their_snapshots(sessions):
 
 
 @pytest.mark.parametrize("is_in_block", [True, False], ids=["block", "autocommit"])
-def test_write_that_waits_runs_again_alone(sessions, is_in_block):
+def test_routine_waits_in_its_second_run_with_its_earlier_rows(sessions, is_in_block):
     body = f"{SLEEP}; number := nextval('runs'); {INCREMENT.format(1)}; {INCREMENT.format(2)}"
     sessions.create_schema(SCHEMA + define_function(body))
     holder = sessions.begin_block(1, INCREMENT.format(2))
@@ -109,13 +109,12 @@ def test_write_that_waits_runs_again_alone(sessions, is_in_block):
     probe = try_execute(sessions.begin_block(1), f"{COUNTS} LIMIT 1 FOR UPDATE NOWAIT")
     assert probe.sqlstate == "55P03"
     holder.execute("COMMIT")
-    assert call.result().rows == [(1,)]
+    assert call.result().rows == [(2,)]
     caller.execute("COMMIT")
     assert sessions.fetch_rows(COUNTS) == [(1,), (2,), (0,)]
 
 
 def test_batch_is_locked_before_sleep_and_under_lock_timeout(sessions):
-    """Only the first writes of the batch are locked one by one."""
     batch = f"FOR i IN 1..100 LOOP INSERT INTO jobs VALUES (i); END LOOP; {INCREMENT.format(1)}"
     sessions.create_schema(SCHEMA + define_function(batch, "SET lock_timeout = '1s'"))
     sleeper = sessions.begin_block(0)
@@ -156,9 +155,6 @@ def test_handler_does_not_catch_lock_timeout_of_earlier_write(sessions, refresh)
     assert try_execute(caller, "SELECT run_body()").sqlstate == "55P03"
 
 
-@pytest.mark.known_bug(
-    "a block with handlers after an unlocked write keeps its snapshot", strict=False
-)
 def test_handler_block_after_write_reads_two_versions_of_row(sessions):
     read = "(SELECT n FROM counters WHERE id = 2)"
     body = f"""{INCREMENT.format(1)};
@@ -326,33 +322,29 @@ def test_migration_keeps_rows_that_it_has_not_seen(sessions, change):
     assert sessions.fetch_rows("SELECT id FROM jobs") == [(7,)]
 
 
-def test_transient_key_excludes_optimistic_holder_in_third_run(sessions):
-    """The first two runs wait for a row. The third uses the key 1 of jobs as its mutex."""
+def test_transient_key_excludes_optimistic_holder_in_final_run(sessions):
+    """The first run meets a locked row. The final run uses the key 1 of jobs as its mutex."""
     critical_section = """INSERT INTO jobs VALUES (1);
         INSERT INTO invoices SELECT count(*) + 1 FROM invoices;
         DELETE FROM jobs WHERE id = 1"""
     sessions.create_schema(
         f"""{SCHEMA} CREATE TABLE invoices (number int); CREATE TABLE orders (id int);
         CREATE FUNCTION create_invoice() RETURNS trigger LANGUAGE plpgsql AS $$
-          DECLARE run int := nextval('runs');
           BEGIN
-            IF run < 3 THEN {INCREMENT.format("run")}; RETURN NEW; END IF;
-            IF run = 3 THEN PERFORM pg_sleep(2); END IF;
+            {INCREMENT.format(1)};
+            PERFORM pg_sleep(2);
             {critical_section};
             RETURN NEW;
           END $$;
         CREATE TRIGGER create_invoice AFTER INSERT ON orders
           FOR EACH ROW EXECUTE FUNCTION create_invoice()"""
     )
-    holders = [sessions.begin_block(1, INCREMENT.format(run)) for run in (1, 2)]
-    caller = sessions.begin_block(0)
-    call = sessions.submit_call(try_execute, caller, "INSERT INTO orders VALUES (1)")
-    for holder in holders:
-        sessions.wait_until_blocked(call, caller, holder)
-        holder.execute("COMMIT")
+    holder, caller = sessions.begin_block(1, INCREMENT.format(1)), sessions.begin_block(0)
+    call = sessions.start_blocked_statement(caller, "INSERT INTO orders VALUES (1)", holder)
+    holder.execute("COMMIT")
     observer = sessions.open_connection(0)
     sleep_query = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
-    wait_until(lambda: observer.execute(sleep_query).rowcount, "the third run sleeps")
+    wait_until(lambda: observer.execute(sleep_query).rowcount, "the final run sleeps")
     sessions.open_connection(1, f"BEGIN ISOLATION LEVEL SERIALIZABLE; {critical_section}; COMMIT")
     assert call.result().sqlstate == SUCCESS
     caller.execute("COMMIT")

@@ -24,7 +24,6 @@ def create_trigger(sessions, timing, body):
     )
 
 
-@pytest.mark.known_bug("a trigger's writes are locked with those of its statement")
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize("timing", ["BEFORE", "AFTER"])
 @pytest.mark.parametrize(

@@ -20,7 +20,6 @@ def create_trigger(sessions, body, clause=""):
     )
 
 
-@pytest.mark.known_bug("a trigger keeps the snapshot of its statement", strict=False)
 def test_trigger_reads_two_versions_of_row(sessions):
     read = "(SELECT n FROM counters)"
     create_trigger(sessions, f"NEW.n := {read}; PERFORM pg_sleep(2); NEW.n := {read} - NEW.n")
@@ -30,13 +29,7 @@ def test_trigger_reads_two_versions_of_row(sessions):
     assert call.result().rows == [(1,)]
 
 
-@pytest.mark.parametrize(
-    "notice_count",
-    [
-        10,
-        pytest.param(100, marks=pytest.mark.known_bug("a trigger's write cannot run again alone")),
-    ],
-)
+@pytest.mark.parametrize("notice_count", [10, 100])
 def test_trigger_waits_after_notices(sessions, notice_count):
     notices = f"FOR i IN 1..{notice_count} LOOP RAISE NOTICE '%', repeat('x', 60000); END LOOP"
     create_trigger(sessions, f"{notices}; {UPDATE}")
@@ -53,7 +46,6 @@ def test_lock_timeout_of_trigger_ends_wait_of_its_write(sessions):
     assert try_execute(caller, INSERT).sqlstate == "55P03"
 
 
-@pytest.mark.known_bug("a trigger's statements cannot run again alone", strict=False)
 def test_trigger_that_locks_another_row_in_each_run_ends(sessions):
     create_trigger(
         sessions,
@@ -72,7 +64,6 @@ def test_trigger_that_locks_another_row_in_each_run_ends(sessions):
     assert call.result().sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("a deferred trigger keeps the snapshot of the COMMIT")
 def test_deferred_trigger_that_cannot_run_again_sees_previous_holder(sessions):
     sessions.create_schema(
         """CREATE TABLE counters AS SELECT 0 AS n; CREATE TABLE scans (n int);

@@ -76,11 +76,11 @@ def test_skipped_deletion_waits_for_key_share_holder(sessions):
     ],
     ids=["handler", "savepoint"],
 )
-def test_undone_write_does_not_wait(sessions, statements, block):
+def test_undone_write_releases_its_row(sessions, statements, block):
     create_routine(sessions, statements)
-    sessions.begin_block(0, HOLD_ROW)
-    caller = sessions.open_connection(1, READ_COMMITTED)
-    assert try_execute(caller, f"BEGIN; {block}; COMMIT").sqlstate == SUCCESS
+    caller = sessions.begin_block(1, block)
+    assert try_execute(sessions.begin_block(0), f"{HOLD_ROW} NOWAIT").sqlstate == SUCCESS
+    assert try_execute(caller, "COMMIT").sqlstate == SUCCESS
     assert sessions.fetch_rows("TABLE invoices") == [(1,)]
 
 

@@ -83,7 +83,4 @@ def test_cursor_of_statement_that_cannot_run_again(sessions, is_called_by_write,
     call = sessions.start_blocked_statement(waiter, statement, holder)
     holder.execute(f"INSERT INTO {'totals' if is_changed else 'scans'} VALUES (1); COMMIT")
     assert call.result().sqlstate == SUCCESS
-    outcome = try_execute(waiter, "FETCH listed")
-    # Under a query, the function takes a new snapshot if its wait was long.
-    results_after_change = ["40001"] if is_called_by_write else ["40001", [(2,)]]
-    assert (outcome.rows or outcome.sqlstate) in (results_after_change if is_changed else [[(1,)]])
+    assert try_execute(waiter, "FETCH listed").rows == [(2 if is_changed else 1,)]

@@ -310,10 +310,12 @@ def test_online_schema_changes_lose_no_write_of_open_blocks(shared_cluster):
         with node.open_connection() as connection:
             while not is_stopped.is_set():
                 key = generator.randrange(1, 20000, 1000)
-                try_execute(connection, f"{BEGIN}; {generator.choice(writes).format(key)}")
+                write = try_execute(connection, f"{BEGIN}; {generator.choice(writes).format(key)}")
                 # The second query takes a snapshot that may have a step of the schema change.
                 ending = "SELECT pg_sleep(0.01); SELECT 1; COMMIT"
-                if try_execute(connection, ending).message == "COMMIT":
+                is_committed = try_execute(connection, ending).message == "COMMIT"
+                # As in PostgreSQL, a write that has waited for a deletion misses the inserted row.
+                if is_committed and write.message.endswith(" 1"):
                     committed_keys.append(key)
                 connection.rollback()
 

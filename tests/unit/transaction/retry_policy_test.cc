@@ -68,5 +68,19 @@ TEST(RetryPolicyTest, FallsBackFromTheStatementToTheTransaction) {
   }
 }
 
+TEST(RetryPolicyTest, FinalRunRepeatsOnlyForChangedDependency) {
+  const RetryState state{.statement_retry_count = 1,
+                         .is_statement_output_buffered = true,
+                         .can_refresh_snapshot = true,
+                         .is_read_committed = true,
+                         .is_final_run = true};
+  EXPECT_EQ(choose_recovery(RetryReason::changed_dependency, state), Recovery::retry_statement);
+  for (const RetryReason reason :
+       {RetryReason::abandoned_speculation, RetryReason::implicit_lock, RetryReason::schema_error,
+        RetryReason::irreversible_effect, RetryReason::forced_statement_retry}) {
+    EXPECT_EQ(choose_recovery(reason, state), Recovery::none);
+  }
+}
+
 }  // namespace
 }  // namespace quorate

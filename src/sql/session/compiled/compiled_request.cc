@@ -128,7 +128,9 @@ bool CompiledRequest::try_run_statements(absl::FunctionRef<void()> handle_messag
   {
     workspace_ = &workspace;
     context.evaluation->access_journal = &accesses;
-    const ScopedAssignment min_flush_size(session_.channel.min_flush_size, SIZE_MAX);
+    const auto refuse_flush = [](std::size_t /*byte_count*/) { return false; };
+    const absl::FunctionRef<bool(std::size_t)> flush_check = refuse_flush;
+    const ScopedAssignment may_flush(session_.channel.may_flush, &flush_check);
     session_.monitor.remaining_check_count = max_interrupt_check_count;
     const absl::Cleanup end_statements = [&] {
       session_.monitor.remaining_check_count = 0;

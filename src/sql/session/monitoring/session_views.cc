@@ -12,6 +12,7 @@
 #include "sql/session/monitoring/view_values.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
+#include "sql/table/key_owner.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/value_io.h"
 #include "transaction/transaction_manager.h"

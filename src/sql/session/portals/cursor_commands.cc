@@ -23,10 +23,6 @@ constexpr int hold_option = 0x20;
 // Counts are clamped to this, so that arithmetic on positions cannot overflow.
 constexpr std::int64_t max_distance = INT64_MAX / 4;
 
-// A cursor that stays open after a new grant makes its statement run again. If every run gets one,
-// the cursor stores its rows after so many retries, which can then be validated.
-constexpr int max_streaming_retry_count = 4;
-
 using RowVisitor = absl::FunctionRef<void(std::span<const Value>)>;
 
 Portal& resolve_cursor(SessionState& session, std::string_view name) {
@@ -296,22 +292,17 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   cursor.has_failed = true;
   cursor.context = &context;
   cursor.view_statement_count = session.statement_count;
-  const auto open_cursor = [&] {
+  {
     absl::Cleanup rewind_cursor = [&cursor] { cursor.rewind(); };
     cursor.write_position = transaction.get_write_position();
     cursor.view.emplace(transaction, *cursor.write_position, /*is_for_cursor=*/false);
-    if (transaction.is_read_committed() && !plan->body->calls_routine) {
-      cursor.view->set_table_prefixes(cursor.list_table_prefixes());
-    }
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
-    if (plan->is_writing || (transaction.is_read_committed() &&
-                             session.statement_retry_count >= max_streaming_retry_count)) {
+    if (plan->is_writing) {
       materialize_rows(cursor, context);
     }
     std::move(rewind_cursor).Cancel();
-  };
-  plan->is_writing ? session.routine_snapshots.run_write(open_cursor) : open_cursor();
+  }
   if (!cursor.execution) {
     cursor.view.reset();
   }
@@ -326,10 +317,8 @@ Portal& resolve_nested_cursor(SessionState& session, std::string_view name) {
   }
   // A retry closes only the cursors that its own statement has opened.
   if (cursor.is_held || cursor.view_statement_count != session.statement_count) {
-    if (session.environment.get_context().can_refresh_snapshot && cursor.execution &&
-        cursor.statement->calls_writing_routine) {
-      session.routine_snapshots.require_statement_snapshots();
-      session.routine_snapshots.refresh_snapshot({}, /*is_wait_boundary=*/false);
+    if (cursor.execution && cursor.statement->calls_writing_routine) {
+      session.environment.get_context().transaction->require_write_locks();
     }
     session.record_effect(Effect::session_object);
   }

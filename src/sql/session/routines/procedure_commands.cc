@@ -51,8 +51,7 @@ class ProcedureRunner {
     const auto run_body = [this] {
       session_.transaction.mark_snapshot_used();
       const EvaluationScope scope(*context_.evaluation);
-      const ScopedAssignment can_refresh(context_.can_refresh_snapshot,
-                                         session_.routine_snapshots.began_at_read_committed());
+      const ScopedAssignment can_replace_catalog(context_.can_replace_catalog, true);
       const QueryFrame frame(*context_.transaction);
       Activation activation = checkpoint_ ? *checkpoint_ : create_activation();
       ending_ = activation.run_body(allows_transaction_end_);

@@ -61,13 +61,6 @@ class ReplayHost final : public SettingsHost {
     decline_replay("a notice");
   }
 
-  // A replay reads the sequencer's latest state.
-  bool refresh_snapshot(WaitBehavior /*behavior*/, bool /*is_wait_boundary*/) override {
-    return false;
-  }
-  void retry_if_polling() override {}
-  void run_write(absl::FunctionRef<void()> action) override { action(); }
-
   [[nodiscard]] std::function<void()> create_savepoint() override {
     return [] { decline_replay("a handled error"); };
   }

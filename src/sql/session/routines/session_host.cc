@@ -32,8 +32,6 @@ class SessionHost final : public SettingsHost {
   explicit SessionHost(SessionState& session)
       : SettingsHost(session.environment.get_context()), session_(session) {}
 
-  void begin_outermost_call() override { session_.routine_snapshots.hold_output(); }
-
   [[nodiscard]] SessionImage capture_session() const override {
     return {session_.environment.share_settings(),
             {context_.search_path.begin(), context_.search_path.end()}};
@@ -94,26 +92,17 @@ class SessionHost final : public SettingsHost {
         (level == NoticeLevel::log && lowest_level == "log") ||
         (level == NoticeLevel::notice && settings.sends_notices) ||
         (level == NoticeLevel::warning && settings.sends_warnings)) {
-      const std::uint64_t position = session_.channel.get_output_position();
       session_.channel.send_notice(severities.at(static_cast<std::size_t>(level)), notice);
-      session_.routine_snapshots.record_notice(session_.channel.get_output_position() - position);
       session_.channel.flush_notices();
     }
   }
 
-  bool refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) override {
-    return session_.routine_snapshots.refresh_snapshot(behavior, is_wait_boundary);
-  }
-
-  void retry_if_polling() override { session_.routine_snapshots.retry_if_polling(); }
-
-  void run_write(absl::FunctionRef<void()> action) override {
-    session_.routine_snapshots.run_write(action);
+  void refresh_snapshot(bool has_looped) override {
+    session_.routine_snapshots.refresh_snapshot(has_looped);
   }
 
   [[nodiscard]] std::function<void()> create_savepoint() override {
-    return [this, subtransaction = Subtransaction(session_),
-            token = session_.routine_snapshots.enter_protected_block()] {
+    return [this, subtransaction = Subtransaction(session_)] {
       subtransaction.roll_back(session_);
       context_.is_read_only = session_.transaction.is_read_only();
     };

@@ -91,12 +91,6 @@ class SessionlessHost final : public SettingsHost {
     }
   }
 
-  bool refresh_snapshot(WaitBehavior /*behavior*/, bool /*is_wait_boundary*/) override {
-    return false;
-  }
-  void retry_if_polling() override {}
-  void run_write(absl::FunctionRef<void()> action) override { action(); }
-
   [[nodiscard]] std::function<void()> create_savepoint() override {
     SchemaSession& schema = SchemaSession::from_context(context_);
     std::optional<Savepoint> savepoint;

@@ -91,7 +91,7 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
 // A stricter lock_timeout must not apply to the earlier writes of the running statement.
 void prepare_lock_timeout_change(SessionState& session, std::string_view value) {
   Transaction* attempt = session.transaction.find_attempt();
-  if (attempt == nullptr || !attempt->is_read_committed() || !attempt->is_in_statement()) {
+  if (attempt == nullptr || attempt->get_statement_run() != StatementRun::speculative) {
     return;
   }
   const Duration current_timeout = session.environment.get_settings().lock_timeout;
@@ -99,7 +99,7 @@ void prepare_lock_timeout_change(SessionState& session, std::string_view value) 
   assign_setting(changed, "lock_timeout", value);
   if (changed.lock_timeout > Duration::zero() &&
       (current_timeout == Duration::zero() || changed.lock_timeout < current_timeout)) {
-    attempt->get_locks().lock_due_writes();
+    attempt->require_write_locks();
   }
 }
 

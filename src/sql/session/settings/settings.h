@@ -27,6 +27,7 @@ enum class ForcedRetry : std::uint8_t {
   statement,
   transaction,
   replay,
+  final_run,
   rows
 };
 

@@ -6,7 +6,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "common/assert.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
@@ -16,6 +15,9 @@
 
 namespace quorate::sql {
 namespace {
+
+// A speculative run holds back this much output, so that it can run again.
+constexpr std::size_t max_held_output_size = std::size_t{4} << 20U;
 
 // Whether a newer catalog could make the statement succeed.
 bool is_schema_error(const SqlError& error) {
@@ -58,11 +60,16 @@ class FrameRunner final : public RetryController {
 
   void run_action(absl::FunctionRef<void()> action) {
     while (const std::optional<RetryReason> reason = try_action(action)) {
+      const bool starts_final_run = leads_to_final_run(*reason);
+      if (starts_final_run && run_ == StatementRun::speculative) {
+        get_attempt().get_locks().record_expected_keys();
+      }
       discard_run();
-      prepare_retry(*reason);
+      prepare_retry(*reason, starts_final_run);
     }
-    if (retry_count_ > 0) {
+    if (retry_count_ > 0 || run_ == StatementRun::final) {
       get_attempt().get_locks().release_unused_locks();
+      get_attempt().get_locks().finish_statement();
     }
   }
 
@@ -104,6 +111,8 @@ class FrameRunner final : public RetryController {
                                  !is_output_buffered(portal_->view_output_position));
   }
 
+  [[nodiscard]] bool is_fetch() const { return is_portal_resumed_ || is_view_observable(); }
+
   // Returns the reason for a retry, or nullopt after success.
   std::optional<RetryReason> try_action(absl::FunctionRef<void()> action) {
     try {
@@ -114,62 +123,75 @@ class FrameRunner final : public RetryController {
         throw;
       }
       return request.reason;
-    } catch (const ConflictError& conflict) {
-      const std::optional<SqlError> violation = find_copied_duplicate(conflict);
+    } catch (const ConflictError&) {
       // After ROLLBACK TO, the stale reads of this statement would otherwise fail the commit.
       RetryState state = get_retry_state(RetryReason::conflict);
       state.statement_effects |= effects_;
       if (session_.savepoints.find_innermost() != nullptr && can_discard_statement(state)) {
         discard_run();
       }
-      if (violation) {
-        // The connection would otherwise validate the error, and report the conflict.
-        session_.environment.get_context().is_snapshot_current = true;
-        throw SqlError(*violation);
-      }
       throw;
     }
   }
 
-  // At READ COMMITTED, an INSERT finds a key that another transaction has just committed by running
-  // again. A COPY has consumed its input, so its conflict is examined instead.
-  [[nodiscard]] std::optional<SqlError> find_copied_duplicate(const ConflictError& conflict) {
-    if (portal_ == nullptr || !get_attempt().is_read_committed() || !is_utility() ||
-        portal_->statement->parsed.node->node_case != PG_QUERY__NODE__NODE_COPY_STMT ||
-        !get_attempt().get_locks().is_duplicate_insertion(conflict.key)) {
-      return std::nullopt;
+  [[nodiscard]] bool leads_to_final_run(RetryReason reason) const {
+    const Transaction& attempt = get_attempt();
+    if (run_ != StatementRun::speculative) {
+      return run_ == StatementRun::final && attempt.is_read_committed();
     }
-    std::string_view key = conflict.key;
-    const KeyOwner owner = find_key_owner(session_.environment.get_catalog(), key);
-    if (owner.index == nullptr || !owner.index->is_unique) {
-      return std::nullopt;
+    // Without write locks, these three only need a later snapshot.
+    return attempt.are_write_locks_enabled() ||
+           (reason != RetryReason::schema_error && reason != RetryReason::implicit_lock &&
+            reason != RetryReason::long_statement);
+  }
+
+  // A query has nothing to speculate on, and a fetch cannot run again.
+  [[nodiscard]] StatementRun choose_run() const {
+    if (!get_attempt().is_read_committed()) {
+      return StatementRun::optimistic;
     }
-    SqlError error(
-        SqlState::unique_violation,
-        fmt::format("duplicate key value violates unique constraint \"{}\"", owner.index->name));
-    error.table_name = owner.table->name;
-    error.constraint_name = owner.index->name;
-    return error;
+    return requires_final_run_ || !is_for_write_ || is_fetch() ? StatementRun::final
+                                                               : StatementRun::speculative;
+  }
+
+  [[nodiscard]] bool may_flush_output(std::size_t byte_count) const {
+    Transaction& attempt = get_attempt();
+    if (!attempt.is_speculating()) {
+      return true;
+    }
+    if (byte_count >= max_held_output_size) {
+      attempt.request_retry(RetryReason::abandoned_speculation);
+    }
+    return byte_count >= max_held_output_size;
   }
 
   void run_frame(absl::FunctionRef<void()> action) {
     session_.statement_retry_count = retry_count_;
     StatementContext& context = session_.environment.get_context();
-    session_.routine_snapshots.begin_run(began_at_read_committed_);
     context.has_empty_skipping_search = false;
-    const ScopedAssignment can_refresh(context.can_refresh_snapshot, began_at_read_committed_ &&
-                                                                         portal_ != nullptr &&
-                                                                         !is_utility());
-    // See RoutineSnapshots::hold_output().
-    const ScopedAssignment min_flush_size(session_.channel.min_flush_size, 0);
-    if (context.can_refresh_snapshot && (is_portal_resumed_ || is_view_observable())) [[unlikely]] {
+    const ScopedAssignment can_refresh(context.can_refresh_snapshot, began_at_read_committed_);
+    const ScopedAssignment can_replace_catalog(context.can_replace_catalog,
+                                               portal_ != nullptr && !is_utility());
+    const auto check_flush = [this](std::size_t byte_count) {
+      return may_flush_output(byte_count);
+    };
+    const absl::FunctionRef<bool(std::size_t)> flush_check = check_flush;
+    const ScopedAssignment may_flush(session_.channel.may_flush,
+                                     began_at_read_committed_ ? &flush_check : nullptr);
+    if (began_at_read_committed_ && is_fetch()) [[unlikely]] {
       prepare_fetch();
     }
     const StatementFrame frame(get_attempt(), open_view(), this);
     const absl::Cleanup record_effects = [&] {
       effects_ = frame.get_effects();
       session_.effects |= effects_;
+      if (began_at_read_committed_) {
+        run_ = get_attempt().get_statement_run();
+      }
     };
+    if (began_at_read_committed_) [[unlikely]] {
+      begin_read_committed_run();
+    }
     if (follows_other_statement()) {
       get_attempt().record_effect(Effect::outdated_view);
     }
@@ -194,6 +216,16 @@ class FrameRunner final : public RetryController {
     }
   }
 
+  void begin_read_committed_run() {
+    session_.routine_snapshots.begin_run();
+    const StatementRun run = choose_run();
+    get_attempt().begin_run(run);
+    if (run == StatementRun::speculative && !is_planning_ && !is_opening_ &&
+        session_.environment.get_settings().forced_retry == ForcedRetry::final_run) {
+      get_attempt().request_retry(RetryReason::forced_statement_retry);
+    }
+  }
+
   // The portal's view is older than the command, unlike those of its volatile routines.
   void prepare_fetch() {
     const std::shared_ptr<const Plan>& plan = portal_->statement->plan;
@@ -202,10 +234,8 @@ class FrameRunner final : public RetryController {
     }
     // A refresh must not change what the running plan uses.
     session_.environment.get_context().catalog->repeat_reads(plan->body->catalog_reads);
-    session_.routine_snapshots.request_refresh();
     if (portal_->statement->calls_writing_routine && !session_.transaction.is_read_only()) {
-      // The fetch cannot run again, so only the statements of its routines can.
-      session_.routine_snapshots.require_statement_snapshots();
+      get_attempt().enable_write_locks(true);
       get_attempt().wait_for_barrier();
       session_.environment.get_context().is_snapshot_current = true;
     }
@@ -215,7 +245,6 @@ class FrameRunner final : public RetryController {
     // Later runs are left to the commit, whose conflicts lead to implicit locks.
     constexpr int max_retry_count = 2;
     Transaction& attempt = get_attempt();
-    attempt.validate_earlier_views();
     // A retry of the whole transaction would queue for its locks again.
     if (attempt.has_reads_after_grant() &&
         (began_at_read_committed_ || session_.restart_point.is_attempt_linearizable()) &&
@@ -232,8 +261,6 @@ class FrameRunner final : public RetryController {
     } else {
       session_.environment.get_context().confirm_statement();
     }
-    QUORATE_ASSERT(!get_attempt().has_unvalidated_reads(),
-                   "a statement ends with unvalidated reads under a lock");
     if ((is_planning_ || !is_for_write_) &&
         !get_attempt().get_statement_effects().contains(Effect::write)) {
       get_attempt().forget_schema_reads(subtransaction_.get_savepoint());
@@ -243,11 +270,6 @@ class FrameRunner final : public RetryController {
   const ReadView* open_view() {
     if (portal_ == nullptr || is_utility()) {
       return nullptr;
-    }
-    if (portal_->view && portal_->view->precedes_lock_loss() && !is_portal_resumed_ &&
-        !is_view_observable()) [[unlikely]] {
-      portal_->rewind();
-      has_earlier_view_ = false;
     }
     if (!portal_->view) {
       Transaction& attempt = get_attempt();
@@ -274,6 +296,10 @@ class FrameRunner final : public RetryController {
     }
     force_recovery();
     validate_routine_reads();
+    if (attempt.is_read_committed() && attempt.get_statement_run() == StatementRun::final &&
+        context.is_snapshot_current) {
+      return;
+    }
     if (attempt.is_read_committed() &&
         (is_for_write_ || attempt.get_statement_effects().contains(Effect::write) ||
          attempt.get_statement_effects().contains(Effect::lock_grant) ||
@@ -306,25 +332,30 @@ class FrameRunner final : public RetryController {
     session_.channel.retract_output(output_position_);
   }
 
-  void prepare_retry(RetryReason reason) {
+  void prepare_retry(RetryReason reason, bool starts_final_run) {
     ++retry_count_;
+    requires_final_run_ = starts_final_run;
     session_.environment.get_shard().statement_retry_count.fetch_add(1, std::memory_order_relaxed);
     get_attempt().get_locks().throw_if_lock_lost();
     if (reason == RetryReason::schema_error) {
       take_current_catalog();
     } else {
-      if (reason == RetryReason::unlocked_writes) {
-        get_attempt().set_isolation_level(IsolationLevel::read_committed);
-        get_attempt().enable_write_locks(true);
-      }
       refresh_snapshot(reason);
+    }
+    if (starts_final_run) {
+      session_.environment.get_context().is_snapshot_current = true;
+      // A replay has one snapshot.
+      session_.effects |= is_for_write_ ? EffectSet{Effect::origin_dependency} : EffectSet();
     }
   }
 
   void refresh_snapshot(RetryReason reason) {
     StatementEnvironment& environment = session_.environment;
     StatementContext& context = environment.get_context();
-    context.is_snapshot_current |= get_attempt().refresh_for_retry(reason);
+    if (requires_final_run_) {
+      get_attempt().refresh_for_final_run();
+    }
+    context.is_snapshot_current |= requires_final_run_ || get_attempt().refresh_for_retry(reason);
     context.certifies_skipping_search |=
         reason == RetryReason::uncertified_search && !context.is_snapshot_current;
     environment.attach_transaction(get_attempt());
@@ -340,7 +371,7 @@ class FrameRunner final : public RetryController {
       });
       return;
     }
-    get_attempt().get_locks().release_unused_locks();
+    get_attempt().get_locks().finish_statement();
     transaction_.has_used_snapshot = was_snapshot_used_;
     transaction_.has_run_query = false;
     take_current_snapshot(is_for_write_, schema_error_,
@@ -363,7 +394,9 @@ class FrameRunner final : public RetryController {
   // No query has used the snapshot, which may lag.
   bool can_replace_snapshot_;
   int retry_count_ = 0;
-  // Of the last run.
+  bool requires_final_run_ = false;
+  // Both are of the last run.
+  StatementRun run_ = StatementRun::optimistic;
   EffectSet effects_;
   std::uint64_t output_position_;
   Subtransaction subtransaction_;

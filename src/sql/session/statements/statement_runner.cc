@@ -366,7 +366,7 @@ std::string run_nested_utility(SessionState& session, const ParsedStatement& sta
       context.transaction->keep_snapshot();
     }
   }
-  const ScopedAssignment pinned_snapshot(context.can_refresh_snapshot, false);
+  const ScopedAssignment pinned_catalog(context.can_replace_catalog, false);
   // A handler may roll the statement back, so no part of it can commit separately.
   const ScopedAssignment has_savepoints(context.has_savepoints, true);
   SessionUtilityClient client(session);

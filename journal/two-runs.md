@@ -1,0 +1,75 @@
+# A READ COMMITTED statement runs at most twice
+
+## Problem
+
+A statement ran on one snapshot, locked its keys, and ran again if a row had changed, up to 64 times. Routines then needed exceptions: locks
+that were due before another lock, snapshots between their statements, nested statements that ran again alone, and views that were validated later.
+A run could hold some locks, owe others and inherit a third set, with limits of 8, 32, 64 and 1,024. Six known issues came from those limits.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Repeat the statement, as before | Cannot give a trigger a new snapshot, or survive an irreversible effect |
+| Always lock and recheck each row | A round trip for each write of a trigger, also without contention |
+| A speculative run, then one that locks and rechecks | Chosen. The first keeps one round trip; the second needs no repetition |
+| Continue a validated speculative run as the final one | Saves a run before a sleep, but its one request would fall under a later handler's savepoint |
+
+## Design
+
+- **The speculative run** is as if the whole statement had happened at its grant, so it validates every read. That replaces the tracking of
+  earlier holders. It never waits while it owes keys, and `record_effect` abandons it before an irreversible effect.
+- **The final run** moves the transaction's snapshot after each grant. Scans keep their view, so `has_newer_version` compares two snapshots.
+  The optimizer lists the conditions and projections that a new version can change. Those on the primary key are left out, so a point update has none.
+- **New keys and parents** are locked at the end of their own plan, with one request. A changed key then gives 23505, and the
+  foreign key is checked again under its lock. No nested statement requests an outer plan's keys, so no handler can release them or catch their timeout.
+  Until then they count as unlocked writes, which the commit validates: a path that forgets a lock gives 40001 and no lost update.
+- **Reserved locks** replace the inherited ones. A discarded run's locks, its free keys, and rows that are read ahead are reserved. Using a key
+  adds it to the held locks at the current position, so savepoints need no special case. A wait first releases the unused keys.
+
+| Invariant | Assertion |
+|---|---|
+| A final run changes only rows that it has locked | `RowWriter::encode_old_row_key` |
+| A speculative run that can be discarded has no irreversible effect | `record_effect` |
+| A final run is not retried for a changed row | `choose_recovery` |
+| No statement waits with an unused lock | `TransactionLocks::prepare_wait` |
+
+`quorate.force_retry = final_run` skips the speculative run, and `statement` discards it after its grant.
+
+## What still repeats
+
+A final run starts again for what no lock protects: schema objects, deadlines and keys beyond the limits. Replanning in place would have been a
+third kind of repetition.
+
+A changed primary key looks like a deletion. The first build skipped such a row, and PostgreSQL's `eval-plan-qual-trigger` spec showed the lost update.
+
+| Option | Verdict |
+|---|---|
+| Follow a unique secondary key | Misses tables without one |
+| Store a pointer from the old key | Exact, but a new kind of stored key |
+| Run again after every deletion | Queues that delete their jobs would repeat all the time |
+| Run again if the deleting commit has also added a row to the table | Chosen. `MovedRows` reads that from the log |
+
+## What stayed
+
+`DeferredWriteLocks` serves transactions that cannot restart with write locks: a later statement of an implicit transaction, a replayed block, and a block after a
+schema statement. Only its state for a statement that left the level midway is gone. The limit of 64 runs still bounds `FOR UPDATE` at the higher levels.
+
+## Costs
+
+A routine that sleeps between batches in one transaction pays a round trip for each write after its first sleep; it used to pay 32 and one for the rest.
+A sleep before any read or write keeps the speculation, so a procedure that commits each batch is unaffected. A loop that writes is given 5 s before its stale reads
+end the speculation, because the final run requests only those keys together that the first run has reached.
+
+## PostgreSQL's isolation specs
+
+`isolationtester` ran the 90 specs of PostgreSQL 15 that need no `SERIALIZABLE` or prepared transaction.
+
+| | Permutations with PostgreSQL's exact output, of 746 that ran |
+|---|---|
+| Before | 392 |
+| Two runs | 392 |
+| With `final_run` | 398 |
+
+With partitions in place of inheritance, `eval-plan-qual` runs too. It and its trigger variant then match in 35, 35 and 38 of 99. Most of the others differ in
+plans, `ctid` values or the number of a condition's notices.

@@ -1,0 +1,19 @@
+#include "sql/table/key_owner.h"
+
+#include "sql/table/row_codec.h"
+
+namespace quorate::sql {
+
+KeyOwner find_key_owner(const Catalog& catalog, std::string_view& key) {
+  const StorageId storage_id = key.empty() ? StorageId() : read_storage_prefix(key);
+  for (const auto& [oid, relation] : catalog.get_relations()) {
+    for (const Index& index : relation->indexes) {
+      if (storage_id && index.storage_id == storage_id) {
+        return {relation.get(), &index};
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace quorate::sql
