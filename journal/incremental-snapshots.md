@@ -73,3 +73,9 @@ single runs over loopback, without clients, with four background threads, and wi
 The checksums take nearly all of that time, at about 13 million keys per processor second. By extrapolation, 400 GB need 10 processor
 minutes on each node. So the gain is greatest between sites, and in disk space. The joiner had no merge debt afterwards, and wrote
 4 MB in the next 20 s. The model test has passed 1,000 further seeds.
+
+## What remains
+
+The [rule for changing donors](donor-changes.md) measures only the transfer of files. A joiner waits for a slow donor's checksum for as
+long as that donor answers. Applying the rule to the scan would discard the received files to try each other donor, even if all
+are equally busy. The effect of the scan on the donor's clients has not been measured.

@@ -99,6 +99,8 @@ class HeavyFaults(Faults):
             else:
                 donor = self.cluster.get_node(transfer["donor"])
                 self._interrupt_node(donor, f"{transfer['kind']} donor")
+        # The full snapshot that follows a wrong incremental one would hide the error.
+        assert "the combined files have" not in joiner.read_log(), f"{joiner.name}: wrong checksum"
         # A later fault may replace this node's data before the final comparison.
         self.cluster.verify_data()
 

@@ -31,6 +31,8 @@ INSERT INTO templates SELECT id, payload, md5(payload) FROM (
     SELECT id, string_agg(md5(id || ' ' || line), '') AS payload
     FROM generate_series(1, {TEMPLATE_COUNT}) id, generate_series(1, {TEMPLATE_COUNT} * 1024) line
     WHERE line <= id * 1024 GROUP BY id) generated;
+-- It never changes, so the snapshots of outdated nodes are incremental.
+CREATE TABLE archived_documents AS SELECT payload FROM templates, generate_series(1, 6);
 INSERT INTO spilled_rows SELECT part, id, 0
     FROM generate_series(0, {SPILLED_PARTITION_COUNT - 1}) part,
         generate_series(1, {SPILLED_ROW_COUNT}) id;

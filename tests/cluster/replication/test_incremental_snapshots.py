@@ -27,10 +27,12 @@ def evict_missed_entries(nodes):
     upsert = "INSERT INTO scratch VALUES (1, %b) ON CONFLICT(id) DO UPDATE SET body = excluded.body"
     sequence_number = max(node.get_status()["durable_sequence_number"] for node in nodes)
     with nodes[0].open_connection() as connection:
+        for _ in range(96):
+            connection.execute(upsert, [os.urandom(MEBIBYTE)])
 
+        # A fetch at the cluster's start pins the log for 30 s.
         def has_evicted():
-            for _ in range(8):
-                connection.execute(upsert, [os.urandom(MEBIBYTE)])
+            connection.execute(upsert, [os.urandom(MEBIBYTE // 16)])
             statuses = [node.get_status() for node in nodes]
             return all(
                 each["first_retained_sequence_number"] > sequence_number for each in statuses
