@@ -50,6 +50,10 @@ With three nodes and one of them slow, west is in every quorum and as good as th
 Five real processes on the emulated network, at 3,000 writes a second and a load average of 63, with the sequencer stopped for 50 ms every second; one run each. The role moved to the neighbor
 after 4 s, and the other nodes' p99 was 34 to 49 ms. The earlier policy moved it to east after 12 s, for an unrelated gain, and they had 37 to 60 ms.
 
+`tests/benchmarks/slow_hosts.py --rate 4000 --parcels 100000 --connections 600 --fault-duration 25` ran once at a load average of 60. With the sequencer and an east node stopped for 60% of the time, there was
+one epoch change and no failed write. The p99 was 61 ms, against 91 with both nodes dead; the busy machine dominates both. Those nodes also sent their clients away, so this is not the policy's own gain.
+In a minute with three of five nodes upgraded from 0.5.0, the role returned to central once and stayed.
+
 ## Wrong guesses
 
 - **The median host shows what is usual.** A host that has just recovered keeps its recurring tail for 20 s. With two of those, the next slow host looked usual for that long.
