@@ -28,8 +28,10 @@ bool CommandDispatcher::handle_message(Message message) {
     return true;
   }
   query_encoding_ = channel_.text_encoding;
-  if (!(message.type == 'B' && is_between_requests_ ? try_handle_request(message)
-                                                    : try_handle_message(message))) {
+  if (!(message.type == 'B' && !is_skipping_until_sync_ &&
+                sql::CompiledRequest::is_permitted(session_)
+            ? try_handle_request(message)
+            : try_handle_message(message))) {
     rerun_transaction(message);
   }
   return true;

@@ -37,7 +37,7 @@ class CommandDispatcher {
  private:
   // These three return false if the session has restarted its transaction.
   [[nodiscard]] bool try_handle_message(const Message& message);
-  // For the first Bind of a request. It may advance `message` to its Sync.
+  // For the first Bind of a transaction. It may advance `message` to its Sync.
   [[nodiscard]] bool try_handle_request(Message& message);
   // Calls `action`, which handles `message` and may advance it, and answers its error.
   [[nodiscard]] bool try_run_action(const Message& message, absl::FunctionRef<void()> action);

@@ -24,7 +24,7 @@ bool consume_prefix(std::string_view& bytes, std::string_view prefix) {
 bool add_statement(const Message& bind, sql::CompiledRequest& request) {
   std::string_view body = bind.body;
   return bind.type == 'B' && consume_prefix(body, "\0"sv) &&
-         request.add_statement(body.substr(0, body.find('\0')));
+         request.add_prepared_statement(body.substr(0, body.find('\0')));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 """A client whose requests consist of prepared statements, so that the server may compile them."""
 
+import re
 from collections.abc import Sequence
 
 from wire_client import (
@@ -10,6 +11,7 @@ from wire_client import (
     make_execute,
     make_parse,
     make_query,
+    make_statement,
 )
 
 # A statement's text, followed by its parameters.
@@ -22,6 +24,10 @@ DETACHED_METRIC = "quorate_detached_commits_total"
 
 def list_sqlstates(replies: Sequence[str]) -> list[str]:
     return [reply.split()[-1] for reply in replies if reply[0] == "E"]
+
+
+def encode_values(values: Sequence[object]) -> list[bytes | None]:
+    return [None if value is None else str(value).encode() for value in values]
 
 
 class PreparedClient:
@@ -53,13 +59,24 @@ class PreparedClient:
         """Returns the messages that run `call`. Only a statement's second Bind can be compiled."""
         text, *parameters = call
         name = self._names.get(text, f"compiled_{len(self._names)}")
-        values = [None if value is None else str(value).encode() for value in parameters]
+        values = encode_values(parameters)
         bind = make_bind(*values, statement=name, result_formats=[1] * is_binary)
         if text not in self._names:
             if self.wire.exchange(make_parse(str(text), name) + bind + SYNC)[0][0] != "1":
                 return make_parse(str(text))
             self._names[text] = name
         return bind + make_describe("P") * describes + make_execute()
+
+    def run_unnamed(self, call: Call) -> list[str]:
+        text, *parameters = call
+        return self.wire.exchange(make_statement(str(text), *encode_values(parameters)) + SYNC)
+
+    def run_with_literals(self, call: Call) -> list[str]:
+        def format_literal(match: re.Match[str]) -> str:
+            value = call[int(match[1])]
+            return "NULL" if value is None else repr(value)
+
+        return self.run_query(re.sub(r"\$(\d)", format_literal, str(call[0])))
 
     def prepare_request(self, *calls: Call, **options: bool) -> bytes:
         return b"".join(self.prepare_call(call, **options) for call in calls) + SYNC

@@ -62,11 +62,13 @@ class SessionTransaction {
   void follow_separate_commit() { follows_separate_commit_ = true; }
   // Begins the attempt if there is none, and prepares the environment for a statement.
   void open_attempt(SnapshotRequest request);
-  // Whether the next transaction may take the latest snapshot as it is, and commit without a claim.
+  // Whether the first attempt may still take the latest snapshot as it is, and commit without a
+  // claim.
   [[nodiscard]] bool can_begin_directly() const {
     const Settings& settings = environment_.get_settings();
-    return !is_active_ && !settings.is_linearizable && settings.min_position == 0 &&
-           !unconfirmed_login_ && locks_.is_idle();
+    return !is_in_block() && !attempt_ && !attempt_error_ && !rerun_barrier_ &&
+           !settings.is_linearizable && settings.min_position == 0 && !unconfirmed_login_ &&
+           locks_.is_idle();
   }
   // As open_attempt(), for a transaction in direct mode, which does not become the attempt.
   void attach_direct_transaction(Transaction& transaction);

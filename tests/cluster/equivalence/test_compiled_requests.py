@@ -7,7 +7,9 @@ import pytest
 from change_feed import FeedConsumer, get_current_lsn
 from postgres_server import run_postgres
 from prepared_client import ABANDONED_METRIC, COMPILED_METRIC, PreparedClient, list_sqlstates
+from psycopg.conninfo import make_conninfo
 from random_statements import (
+    ISOLATION_LEVELS,
     READS,
     SESSION_SETUP,
     Case,
@@ -60,7 +62,7 @@ COMPILED_STATEMENTS = [
     ("UPDATE events SET number = $3 WHERE parcel = $1 AND number = $2", "kkk"),
     ("DELETE FROM events WHERE parcel = $1 AND number >= $2", "kk"),
     (
-        "WITH added AS (INSERT INTO events SELECT $1, n, '2030-01-01' FROM unnest($2::int[]) n "
+        "WITH added AS (INSERT INTO events SELECT $1, n, '2030-01-01Z' FROM unnest($2::int[]) n "
         "ON CONFLICT DO NOTHING RETURNING parcel) "
         "UPDATE parcels SET weight = (SELECT count(*) FROM added) WHERE id = $1",
         "ka",
@@ -123,12 +125,13 @@ SCHEMA_CHANGES = [
     "ALTER SEQUENCE tickets_id_seq INCREMENT 1",
 ]
 STATISTICS_QUERIES = [
-    "SELECT relname, seq_scan + idx_scan, seq_tup_read + idx_tup_fetch, n_tup_ins, n_tup_upd, "
-    "n_tup_del FROM pg_stat_user_tables ORDER BY 1",
+    "SELECT relname, n_tup_ins, n_tup_upd, n_tup_del FROM pg_stat_user_tables ORDER BY 1",
+    # The plans for the other tables depend on when their statistics were sampled.
+    "SELECT idx_scan, idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'leases'",
     "SELECT query, userid, calls, rows FROM pg_stat_statements WHERE strpos(query, 'parcel') > 0 "
     "ORDER BY 1, 2",
 ]
-REQUEST_COUNT = 500
+REQUEST_COUNT = 700
 
 
 def draw_call(generator, statement):
@@ -146,8 +149,11 @@ def run_requests(connection_string, compilation, seed):
             owner.require_success(EXPIRY)
             owner.run_query("SELECT pg_drop_replication_slot('slot')")
             owner.require_success("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')")
-            # RESET ALL keeps it.
-            connection_string += f" options='-c quorate.request_compilation={compilation}'"
+            # RESET ALL keeps them.
+            level = ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)].replace(" ", r"\ ")
+            options = f"-c quorate.request_compilation={compilation}"
+            options += f" -c default_transaction_isolation={level}"
+            connection_string = make_conninfo(connection_string, options=options)
         with PreparedClient(connection_string) as client:
             # PostgreSQL resolves the names of a statement anew only if it has been prepared.
             for statement in COMPILED_STATEMENTS + GENERAL_STATEMENTS:
@@ -162,10 +168,14 @@ def run_requests(connection_string, compilation, seed):
                 statements = COMPILED_STATEMENTS + GENERAL_STATEMENTS * (generator.random() < 0.3)
                 calls = [
                     draw_call(generator, generator.choice(statements))
-                    for _ in range(generator.choice([1, 1, 2, 2, 3, 5]))
+                    for _ in range(generator.choice([1, 1, 1, 2, 2, 3, 5]))
                 ]
                 options = {name: generator.random() < 0.5 for name in ("is_binary", "describes")}
-                history.append((calls, client.run_request(*calls, **options)))
+                run_call = generator.choice([None, client.run_unnamed, client.run_with_literals])
+                if len(calls) == 1 and run_call is not None:
+                    history.append(((run_call.__name__, calls), run_call(calls[0])))
+                else:
+                    history.append((calls, client.run_request(*calls, **options)))
         for table in TABLES:
             history.append((table, sorted(owner.require_success(f"TABLE {table}"))))
     return history
@@ -197,7 +207,7 @@ def start_node(create_cluster):
 
 def test_compiled_requests_agree_with_general_path_and_postgres(create_cluster):
     (cluster, subject), (_, reference) = (start_node(create_cluster) for _ in range(2))
-    seeds = list_seeds(0, 2)
+    seeds = list_seeds(0, len(ISOLATION_LEVELS))
     with run_postgres() as postgres:
         with PreparedClient(postgres) as client:
             client.require_success("CREATE ROLE clerk")
@@ -213,7 +223,7 @@ def test_compiled_requests_agree_with_general_path_and_postgres(create_cluster):
                 actual, run_requests(postgres, None, seed), summarize_for_postgres
             )
     cluster.verify_data()
-    assert subject.get_metrics()[COMPILED_METRIC] > 0.25 * REQUEST_COUNT * len(seeds)
+    assert subject.get_metrics()[COMPILED_METRIC] > 0.1 * REQUEST_COUNT * len(seeds)
     assert subject.get_metrics()[ABANDONED_METRIC] > 0.1 * REQUEST_COUNT * len(seeds)
     assert reference.get_metrics()[COMPILED_METRIC] == 0
 
@@ -239,6 +249,27 @@ def test_listed_statements_change_rows_without_general_path(create_cluster):
     assert remaining == []
 
 
+@pytest.mark.parametrize("method_name", ["run_request", "run_unnamed", "run_with_literals"])
+@pytest.mark.parametrize("level", ISOLATION_LEVELS)
+def test_each_interface_and_level_is_compiled(shared_cluster, method_name, level):
+    node = shared_cluster.nodes[0]
+    node.execute_sql(
+        "DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int PRIMARY KEY, body text)"
+    )
+    with PreparedClient(node.get_connection_string(), "force") as client:
+        client.require_success(f"SET default_transaction_isolation = '{level}'")
+        for keys in (range(3), range(3, 13)):
+            count = node.get_metrics()[COMPILED_METRIC]
+            for key in keys:
+                for call in (
+                    ["INSERT INTO notes VALUES ($1, $2)", key, "note"],
+                    ["SELECT body FROM notes WHERE id = $1", key],
+                ):
+                    replies = getattr(client, method_name)(call)
+                assert replies[-3].endswith("note'"), replies
+    assert node.get_metrics()[COMPILED_METRIC] == count + 2 * len(keys)
+
+
 def compare_feature_case(subject, reference, case, seed):
     generator = StatementGenerator(f"{case.name} {seed}")
     history = [f"-- {case.name}, {seed=}"]
@@ -250,6 +281,7 @@ def compare_feature_case(subject, reference, case, seed):
     ):
         for client in (forced, general):
             client.require_success(f"SET SESSION AUTHORIZATION {case.user}")
+            client.require_success(f"SET default_transaction_isolation = '{case.level}'")
             client.require_success(f"{SESSION_SETUP}; SELECT setseed(0)")
         for _ in range(30):
             sql = "; ".join(
@@ -285,7 +317,9 @@ def test_compiled_requests_agree_with_general_path_beside_features(create_cluste
     for seed in seeds:
         name = list(SESSION_FEATURES)[seed % len(SESSION_FEATURES)]
         user = "app" if name == "roles" else "admin"
-        case = Case(name, SESSION_FEATURES[name], "serializable", user)
+        case = Case(
+            name, SESSION_FEATURES[name], ISOLATION_LEVELS[seed // 2 % len(ISOLATION_LEVELS)], user
+        )
         if uses_features:
             case = feature_cases.choose_feature_case(seed)
         compare_feature_case(subject, reference, case, seed)

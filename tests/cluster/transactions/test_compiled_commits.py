@@ -73,11 +73,11 @@ def start_distant_node(create_cluster, round_trip_ms):
     return cluster, east, west
 
 
-def run_after_commit(writer, node, compilation, statement, call):
+def run_after_commit(writer, node, compilation, level, statement, call):
     """Returns the replies to `call` and the resulting rows."""
     writer.require_success(SCHEMA)
     with open_client(node, compilation) as client:
-        client.require_success("SET ROLE clerk")
+        client.require_success(f"SET ROLE clerk; SET default_transaction_isolation = '{level}'")
         request = client.prepare_request(call)
         # The node then has the plan's statistics, and the sequence's second, larger block.
         for _ in range(2):
@@ -88,18 +88,24 @@ def run_after_commit(writer, node, compilation, statement, call):
         return client.wire.exchange(request) + client.require_success(STATE_QUERY)
 
 
-@pytest.mark.parametrize("part_index", range(3))
-def test_compiled_request_on_stale_snapshot_follows_earlier_commit(create_cluster, part_index):
+@pytest.mark.parametrize("level", ["serializable", "read committed"])
+@pytest.mark.parametrize("part_index", range(2))
+def test_compiled_request_on_stale_snapshot_follows_earlier_commit(
+    create_cluster, part_index, level
+):
     _, east, west = start_distant_node(create_cluster, 80)
     with open_client(east) as writer:
         writer.require_success("CREATE ROLE clerk")
-        for name in list(STALE_CASES)[part_index::3]:
-            expected = run_after_commit(writer, east, "off", *STALE_CASES[name])
+        for name in list(STALE_CASES)[part_index::2]:
+            expected = run_after_commit(writer, east, "off", level, *STALE_CASES[name])
 
             def is_rejected(name=name, expected=expected):
                 before = west.get_metrics()
-                assert run_after_commit(writer, west, "force", *STALE_CASES[name]) == expected, name
+                actual = run_after_commit(writer, west, "force", level, *STALE_CASES[name])
+                assert actual == expected, name
                 after = west.get_metrics()
+                if level == "read committed" and name in ("missed_row", "skipped_row"):
+                    return after[ABANDONED_METRIC] > before[ABANDONED_METRIC]
                 return all(after[key] > before[key] for key in (COMPILED_METRIC, RETRY_METRIC))
 
             wait_until(is_rejected, f"the sequencer rejects the compiled request of {name}")
@@ -191,6 +197,20 @@ def test_detached_commit_waits_for_row_lock(sessions, is_prepared):
         holder.execute("COMMIT")
         replies = client.wire.exchange(b"")
     assert [reply[-3:-1] for reply in replies if reply[0] == "D"] == ["77"]
+
+
+@pytest.mark.parametrize("compilation", ["force", "off"])
+def test_unchanged_row_waits_for_its_lock_at_read_committed(sessions, compilation):
+    sessions.create_schema(SCHEMA)
+    with open_client(sessions.nodes[0], compilation) as client:
+        client.require_success("SET default_transaction_isolation = 'read committed'")
+        client.require_success("SET lock_timeout = 50")
+        request = client.prepare_request(
+            ["INSERT INTO items VALUES (1) ON CONFLICT (id) DO UPDATE SET kind = 1 WHERE false"],
+            ["INSERT INTO copies VALUES (1)"],
+        )
+        sessions.begin_block(0, "SELECT FROM items WHERE id = 1 FOR UPDATE")
+        assert list_sqlstates(client.wire.exchange(request)) == ["55P03"]
 
 
 def test_hot_row_reaches_replay_and_skips_compilation(sessions):

@@ -57,42 +57,56 @@ Backoff& get_backoff(std::uint64_t shape) {
 
 }  // namespace
 
-bool CompiledRequest::add_statement(std::string_view name) {
+bool CompiledRequest::is_permitted(const Session::State& session) {
+  const Settings& settings = session.environment.get_settings();
+  return session.transaction.can_begin_directly() &&
+         (!session.transaction.is_active() || session.statement_count == 0) &&
+         session.allows_detached_commits &&
+         settings.request_compilation != RequestCompilation::off &&
+         settings.forced_retry == ForcedRetry::off && !session.listener && !session.feed &&
+         !session.described_catalog && !session.environment.has_temporary_schema() &&
+         !session.monitor.get_record().is_audited.load(std::memory_order_relaxed);
+}
+
+bool CompiledRequest::add_prepared_statement(std::string_view name) {
   const PreparedStatement* prepared = session_.prepared_statements.find_statement(name);
-  // The first Bind fixes the types, and records what the client knows of them.
-  if (prepared == nullptr || !prepared->statement->is_compilable || !prepared->is_used ||
-      !prepared->has_fixed_types || prepared->has_unconfirmed_types ||
-      prepared->is_table_description || statements_.size() == max_statement_count) {
+  if (prepared == nullptr || prepared->has_unconfirmed_types || prepared->is_table_description) {
     return false;
   }
-  const CompiledStatement& statement = *prepared->statement;
-  statements_.push_back(&prepared->statement);
-  is_writing_ |= statement.is_writing;
+  // The first Bind fixes the types. Only for the unnamed statement does it need no barrier.
+  if (!prepared->is_used || !prepared->has_fixed_types) {
+    if (!name.empty()) {
+      return false;
+    }
+    has_new_unnamed_statement_ = true;
+  }
+  return add_statement(prepared->statement);
+}
+
+bool CompiledRequest::add_statement(const StatementPointer& statement) {
+  if (!statement->is_compilable || statements_.size() == max_statement_count) {
+    return false;
+  }
+  statements_.push_back(&statement);
+  is_writing_ |= statement->is_writing;
   constexpr std::uint64_t golden_ratio = 0x9E3779B97F4A7C15;
-  shape_ = (shape_ + statement.query_id + statement.catalog_version) * golden_ratio;
+  shape_ = (shape_ + statement->query_id + statement->catalog_version) * golden_ratio;
   return true;
 }
 
-bool CompiledRequest::is_permitted() const {
-  const Settings& settings = session_.environment.get_settings();
-  return session_.allows_detached_commits &&
-         settings.request_compilation != RequestCompilation::off &&
-         settings.get_isolation_level() == IsolationLevel::serializable &&
-         settings.retries_implicit_transactions && settings.forced_retry == ForcedRetry::off &&
-         session_.transaction.can_begin_directly() && !session_.listener && !session_.feed &&
-         !session_.environment.has_temporary_schema() &&
-         !session_.monitor.get_record().is_audited.load(std::memory_order_relaxed);
-}
-
 bool CompiledRequest::is_worthwhile() {
-  return is_permitted() &&
-         (session_.environment.get_settings().request_compilation == RequestCompilation::force ||
-          get_backoff(shape_).take_turn());
+  return session_.environment.get_settings().request_compilation == RequestCompilation::force ||
+         get_backoff(shape_).take_turn();
 }
 
 bool CompiledRequest::try_run(absl::FunctionRef<void()> handle_messages) {
   EvaluationContext& evaluation = session_.environment.get_evaluation();
-  session_.begin_work();
+  if (!has_begun_work_) {
+    session_.begin_work();
+  }
+  if (!session_.can_restart()) {
+    return false;
+  }
   output_position_ = session_.channel.get_output_position();
   SessionVariables variables = evaluation.variables;
   const bool is_complete = try_run_statements(handle_messages);
@@ -104,13 +118,18 @@ bool CompiledRequest::try_run(absl::FunctionRef<void()> handle_messages) {
     evaluation.variables = std::move(variables);
     session_.environment.get_schema().finish_rollback();
     session_.channel.retract_output(output_position_);
-    session_.monitor.end_work();
-  } else if (session_.detached_commit.is_pending()) {
+    session_.monitor.begin_next_work();
+    return false;
+  }
+  if (has_new_unnamed_statement_) {
+    record_unnamed_execution(session_);
+  }
+  if (session_.detached_commit.is_pending()) {
     session_.effects = {Effect::write};
   } else {
     finish_committed_transaction(session_);
   }
-  return is_complete;
+  return true;
 }
 
 bool CompiledRequest::try_run_statements(absl::FunctionRef<void()> handle_messages) {
@@ -148,6 +167,12 @@ bool CompiledRequest::try_run_statements(absl::FunctionRef<void()> handle_messag
         return false;
       }
       handle_messages();
+      // The attempt is serializable, which every level permits. But at READ COMMITTED, a write that
+      // has skipped a row may have to wait for that row's lock.
+      if (context.needs_read_validation &&
+          environment.get_settings().get_isolation_level() == IsolationLevel::read_committed) {
+        return false;
+      }
       if (!workspace.try_finish(session_.detached_commit, session_.monitor.get_work_start_time())) {
         return false;
       }
@@ -194,6 +219,11 @@ void CompiledRequest::bind_portal(const BindRequest& request) {
   if (plan.returns_rows) {
     portal_.result_formats.assign(request.result_formats.begin(), request.result_formats.end());
   }
+}
+
+void CompiledRequest::bind_values(std::vector<Value> parameters) {
+  portal_.statement = *statements_[completed_statements_.size()];
+  portal_.parameters = std::move(parameters);
 }
 
 void CompiledRequest::describe_portal() {

@@ -395,6 +395,15 @@ void require_unchanged_types(SessionState& session, const StatementPointer& stat
   }
 }
 
+void record_unnamed_execution(SessionState& session) {
+  PreparedStatement& prepared = session.prepared_statements.resolve_statement("");
+  prepared.is_used = true;
+  if (!prepared.has_fixed_types) {
+    fix_types(session, "", prepared, /*are_confirmed=*/false);
+  }
+  session.has_run_unnamed_write |= prepared.has_unconfirmed_types;
+}
+
 void finalize_unnamed_types(SessionState& session, bool is_committed) {
   const bool is_certified = std::exchange(session.has_run_unnamed_write, false) && is_committed;
   if (const PreparedStatement* unnamed = session.prepared_statements.find_statement("");

@@ -58,4 +58,8 @@ void require_unchanged_types(SessionState& session, const StatementPointer& stat
 // has certified them.
 void finalize_unnamed_types(SessionState& session, bool is_committed);
 
+// Takes the place of plan_for_bind() and revalidate_portal() after a compiled request has run the
+// unnamed statement, whose plan was current, in a transaction without a description.
+void record_unnamed_execution(SessionState& session);
+
 }  // namespace quorate::sql

@@ -6,6 +6,7 @@
 #include <absl/hash/hash.h>
 
 #include "sql/parser/tokens.h"
+#include "sql/session/compiled/compiled_request.h"
 #include "sql/session/prepared/literal_template.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/replication/feed_session.h"
@@ -44,6 +45,19 @@ void run_planned_statement(SessionState& session, StatementPointer statement,
   }
   run_portal(session, portal, 0);
   session.portals.close_portal("");
+}
+
+// For the only statement of a query. Returns false, having sent nothing, unless it has run.
+bool try_run_compiled(SessionState& session, const StatementPointer& statement,
+                      absl::FunctionRef<std::vector<Value>()> extract_parameters) {
+  CompiledRequest request(session);
+  return request.add_statement(statement) && request.is_worthwhile() && request.try_run([&] {
+    request.bind_values(extract_parameters());
+    if (statement->plan->returns_rows) {
+      request.describe_portal();
+    }
+    request.execute_portal();
+  });
 }
 
 void run_statement(SessionState& session, StatementPointer statement) {
@@ -112,6 +126,17 @@ bool run_from_template(SessionState& session, std::string_view text, const Scann
       !literal_template.matches_query(query)) {
     return false;
   }
+  if (CompiledRequest::is_permitted(session)) {
+    const StatementPointer cached =
+        environment.find_cached_statement(literal_template.text, literal_template.type_hints);
+    if (cached && cached->is_compilable && reads_only_plain_tables(*cached->plan) &&
+        try_run_compiled(session, cached, [&] {
+          return literal_template.extract_parameters(query, cached->plan->literal_input_types,
+                                                     environment.get_evaluation());
+        })) {
+      return true;
+    }
+  }
   StatementPointer statement = plan_template(session, literal_template);
   if (!statement) {
     LiteralTemplate unusable_template = literal_template;
@@ -136,7 +161,10 @@ void run_statements(SessionState& session, std::string_view text) {
     report_long_identifiers(session, text);
   }
   if (StatementPointer cached = session.environment.find_cached_statement(text, {})) {
-    run_statement(session, std::move(cached));
+    if (!cached->get_parameter_types().empty() || !CompiledRequest::is_permitted(session) ||
+        !try_run_compiled(session, cached, [] { return std::vector<Value>(); })) {
+      run_statement(session, std::move(cached));
+    }
     return;
   }
   ScannedQuery query;
@@ -189,7 +217,8 @@ void run_simple_query(SessionState& session, std::string_view text) {
       [[likely]] {
     run_statements(session, text);
   }
-  if (session.transaction.is_in_block() || !session.transaction.is_active()) {
+  if (session.transaction.is_in_block() || !session.transaction.is_active() ||
+      session.detached_commit.is_pending()) {
     return;
   }
   try {
