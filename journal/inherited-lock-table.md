@@ -29,7 +29,7 @@ used to list them by identifier.
   reports. The next complete report, which each node requests when it becomes synced, repairs that.
 - **A lost lock is never taken again.** This deleted the validation and its list.
 - **A commit names its grants,** by request and by the epoch in which that entered the table. An epoch
-  grants a request at most once, so no sequence number is needed. Only early grants
+  grants a request at most once, so no sequence number is needed. Only [early grants](early-grants.md)
   need this: a grant that an origin has applied is in every later log.
 - **The stored advisory locks win over the copy.** Their rows and their report are two entries, and a
   log can end between them.

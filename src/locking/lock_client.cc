@@ -135,10 +135,12 @@ bool LockClient::handle_own_event(const LockEvent& event) {
   OwnRequest& own = entry->second;
   LockTicket& ticket = *own.ticket;
   // The origin submits a request again if its entry has ended with its epoch.
-  if (std::exchange(own.awaits_report, false) &&
-      (!event.request || event.request->epoch != ticket.epoch)) {
+  if (ticket.awaits_report && (!event.request || event.request->epoch != ticket.epoch)) {
     abandon_request(event.id.number);
     return false;
+  }
+  if (ticket.awaits_report.exchange(false)) {
+    own.callback(LockState::granted);
   }
   if (event.request && ticket.state < LockState::granted) {
     ticket.epoch = event.request->epoch;
@@ -156,9 +158,8 @@ void LockClient::handle_grant_notice(const GrantNotice& notice) {
     const auto entry = id.client == client_id_ ? requests_.find(id.number) : requests_.end();
     if (entry != requests_.end() && entry->second.ticket->state == LockState::submitted) {
       OwnRequest& own = entry->second;
-      own.awaits_report = true;
       own.ticket->epoch = notice.epoch;
-      own.ticket->is_early = true;
+      own.ticket->is_early = own.ticket->awaits_report = true;
       set_state(id.number, LockState::granted);
     }
   }
@@ -226,7 +227,7 @@ std::vector<LockAcquisition> LockClient::reconcile_requests() {
   std::vector<LockAcquisition> acquisitions;
   for (auto next = requests_.begin(); next != requests_.end();) {
     const auto& [number, own] = *next++;
-    if (own.awaits_report || table_copy_.find_lock({client_id_, number}) != nullptr) {
+    if (own.ticket->awaits_report || table_copy_.find_lock({client_id_, number}) != nullptr) {
       continue;
     }
     if (own.ticket->state == LockState::waiting) {
@@ -245,6 +246,10 @@ void LockClient::request_listing() {
   lock.unlock();
   submit_release(std::move(releases));
   submit_command(LockListing{}, [](bool) {});
+}
+
+void LockClient::request_report() const {
+  submit_command(LockRelease{client_id_}, [](bool) {});
 }
 
 void LockClient::abandon_locks() {

@@ -28,6 +28,8 @@ struct LockTicket {
   std::atomic<bool> has_waited = false;
   // A GrantNotice has granted it.
   std::atomic<bool> is_early = false;
+  // That, and no report has listed it yet.
+  std::atomic<bool> awaits_report = false;
   // Its owner has begun to wait for the decision.
   mutable std::atomic<bool> is_awaited = false;
   // For LockWaitPolicy::skip_locked, once granted.
@@ -48,7 +50,8 @@ class LockClient {
   // Submits a marker, and later reports whether this node has applied its entry.
   using SubmitFunction =
       absl::AnyInvocable<void(std::string payload, absl::AnyInvocable<void(bool)>) const>;
-  // Receives `granted` and the final states, on any thread and under the client's mutex.
+  // Receives `granted` and the final states, on any thread and under the client's mutex. After an
+  // early grant, it receives `granted` again with the report.
   using StateCallback = absl::AnyInvocable<void(LockState)>;
 
   // `client_id` is random.
@@ -77,6 +80,8 @@ class LockClient {
   [[nodiscard]] std::vector<QueuedLock> list_logged_locks() const;
   // Call when the node becomes synced: it may have missed reports, and its releases may be lost.
   void request_listing();
+  // Later barriers wait until this node's copy has every grant that any client knows of now.
+  void request_report() const;
   // Call when the node leaves the primary component. Every request is lost.
   void abandon_locks();
   // Call when the node cannot apply reports in time. Every request that is not granted is lost.
@@ -114,8 +119,6 @@ class LockClient {
     StateCallback callback;
     // A complete report has followed its entry into the table.
     bool is_relisted = false;
-    // It has an early grant, and no report has listed it yet.
-    bool awaits_report = false;
   };
   // The owner_number of each request, by the request's number.
   using OwnerNumbers = std::map<std::uint64_t, std::uint64_t>;

@@ -103,6 +103,19 @@ LockCommand decode_lock_command(std::string_view payload) {
   return command;
 }
 
+bool accepts_early_grant(std::string_view payload) try {
+  // Decoding a large request twice would delay the protocol thread.
+  constexpr std::size_t max_payload_size = std::size_t{16} << 10U;
+  if (!payload.starts_with(lock_command_prefix) || payload.size() > max_payload_size) {
+    return false;
+  }
+  const LockCommand command = decode_lock_command(payload);
+  const auto* acquisition = std::get_if<LockAcquisition>(&command);
+  return acquisition != nullptr && !acquisition->read_set.empty();
+} catch (const DecodeError&) {
+  return false;
+}
+
 std::string encode_lock_report(const LockReport& report) {
   std::string payload(lock_report_prefix);
   Encoder encoder(payload);

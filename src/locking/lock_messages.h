@@ -122,6 +122,8 @@ void attach_lock_claim(std::string& read_set, const LockClaim& claim);
 
 // Precondition: `payload` starts with lock_command_prefix. Throws DecodeError.
 [[nodiscard]] LockCommand decode_lock_command(std::string_view payload);
+// Whether a marker is a LockAcquisition with a read-set.
+[[nodiscard]] bool accepts_early_grant(std::string_view payload);
 // Returns a marker's payload.
 [[nodiscard]] std::string encode_lock_report(const LockReport& report);
 // Precondition: `payload` starts with lock_report_prefix. Throws DecodeError.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "transaction/locks/uncommitted_keys.h"
@@ -48,6 +49,9 @@ struct RunningTransaction : Workspace {
   // cursors keep theirs. Retries the statement, or throws ConflictError, if a schema object or a
   // deadline that the transaction has used differs there.
   virtual void advance_snapshot() = 0;
+  // The LockAcquisition::read_set of the running statement so far. Empty unless it is the
+  // speculative run of a block, and may accept an early grant.
+  [[nodiscard]] virtual std::string encode_speculative_reads() = 0;
   // See Transaction for these.
   [[nodiscard]] virtual EffectSet get_statement_effects() const = 0;
   virtual bool refresh_snapshot() = 0;

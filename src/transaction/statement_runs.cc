@@ -20,7 +20,11 @@ void validate_statement_reads(Transaction::State& state, StatementValidation val
     if (reads.empty() && validation != StatementValidation::always && !state.lacks_grants) {
       return;
     }
-    std::ignore = state.wait_for_barrier();
+    // A client may act on a negative answer without a commit, and so on that of a deposed
+    // sequencer.
+    if (validation == StatementValidation::always || !state.locks.are_reads_certified()) {
+      state.locks.wait_for_statement_barrier();
+    }
   }
   state.reads.append_untraced_reads(reads);
   try {
@@ -103,6 +107,20 @@ void Transaction::require_write_locks() {
   }
 }
 
+std::string Transaction::State::encode_speculative_reads() {
+  if (!is_speculating() || services.channel->get_cluster_version() < ClusterVersion::v6) {
+    return {};
+  }
+  record_cursor_ranges();
+  const ReadSet& write_reads = read_committed->write_reads;
+  std::string read_set =
+      begin_read_set({snapshot->get_sequence_number(),
+                      std::min(write_reads.get_earliest_expiry(), reads.get_earliest_expiry())});
+  write_reads.append_recorded_reads(read_set);
+  reads.append_untraced_reads(read_set);
+  return read_set.size() <= max_early_read_set_size ? read_set : std::string();
+}
+
 void Transaction::State::validate_speculative_run(StatementValidation validation) {
   // An open cursor would go on to read a snapshot that precedes the grants.
   const bool leaves_cursor = std::ranges::any_of(views, [this](const ReadView* view) {
@@ -112,7 +130,7 @@ void Transaction::State::validate_speculative_run(StatementValidation validation
       (statement_run == StatementRun::speculative && leaves_cursor)) {
     require_retry(RetryReason::abandoned_speculation);
   }
-  if (locks.lock_statement_writes() == WriteLockResult::changed) {
+  if (locks.lock_statement_writes(validation) == WriteLockResult::changed) {
     require_retry(RetryReason::changed_rows);
   }
   if (validation != StatementValidation::none || lacks_grants) {

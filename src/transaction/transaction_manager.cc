@@ -157,6 +157,7 @@ void TransactionManager::wait_for_submissions(const TransactionClient* client) {
 }
 
 std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client) {
+  services_->lock_client.request_report();
   wait_for_submissions(client);
   throw_if_interrupted(client);
   return list_applied_locks();

@@ -131,6 +131,7 @@ struct Transaction::State final : RunningTransaction {
     return statement_run == StatementRun::speculative && locks_writes && is_read_committed() &&
            !read_committed->is_run_validated;
   }
+  [[nodiscard]] std::string encode_speculative_reads() override;
   // Locks the keys of a speculative run and validates its reads, or starts its final run.
   void validate_speculative_run(StatementValidation validation);
   void advance_snapshot() override;

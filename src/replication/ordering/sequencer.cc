@@ -13,6 +13,7 @@ constexpr std::size_t max_batches_per_flush = 4;
 // If the opening entry took this long to apply, the first batch waits for resubmission_window.
 constexpr Duration slow_opening_duration = std::chrono::milliseconds(150);
 constexpr Duration resubmission_window = std::chrono::milliseconds(40);
+constexpr Duration max_local_round_trip = std::chrono::milliseconds(2);
 
 LogPosition find_opening_position(const GroupMember& group) {
   const Epoch epoch = group.get_promised_epoch();
@@ -62,9 +63,18 @@ std::optional<SubmissionGap> Sequencer::accept_batch(NodeId sender, BootId boot,
   for (std::uint64_t index = expected_counter - batch.first_counter;
        index < batch.submissions.size(); ++index) {
     has_new_request_ |= batch.submissions[index].kind == SubmissionKind::forwarded_request;
+    has_urgent_request_ = has_urgent_request_ || is_urgent(sender, batch.submissions[index]);
     accepted_.push_back({{boot, expected_counter++}, std::move(batch.submissions[index])});
   }
   return std::nullopt;
+}
+
+// In the sequencer's own site, the batch interval is most of the time of an early grant.
+bool Sequencer::is_urgent(NodeId sender, const Submission& submission) const {
+  return submission.kind == SubmissionKind::marker &&
+         (sender == parts_.group.get_identity().node ||
+          parts_.group.estimate_round_trip(sender) < max_local_round_trip) &&
+         accepts_early_grant(submission.body.get_view());
 }
 
 std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& applied_state,
@@ -103,6 +113,9 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     accepted_.push_back({.submission = {.kind = SubmissionKind::barrier}});
   }
   const bool may_admit = !accepted_.empty() && has_capacity();
+  if (has_urgent_request_) {
+    batch_interval = options.min_batch_interval;
+  }
   const bool has_work = may_admit || orderer_->has_unflushed_entries();
   if (has_work && current_time - last_batch_time_ < batch_interval) {
     if (may_admit) {
@@ -215,6 +228,7 @@ void Sequencer::flush(bool may_admit) {
       orderer_->decline(accepted.id);
     }
   }
+  has_urgent_request_ &= !accepted_.empty();
   last_flush_time_ = parts_.thread.current_time;
   if (const std::size_t byte_count =
           orderer_->flush(submissions, parts_.group, parts_.thread.current_time);

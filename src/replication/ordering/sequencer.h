@@ -69,6 +69,7 @@ class Sequencer {
 
   // Starts to read it at the first call. Precondition: the opening entry is applied.
   [[nodiscard]] bool has_read_opening_state();
+  [[nodiscard]] bool is_urgent(NodeId sender, const Submission& submission) const;
   [[nodiscard]] bool has_capacity();
   void start_forwarded_requests();
   void flush(bool may_admit);
@@ -87,6 +88,8 @@ class Sequencer {
   std::deque<AcceptedSubmission> accepted_;
   // accepted_ has a forwarded request that start_forwarded_requests() has not examined.
   bool has_new_request_ = false;
+  // It has a submission that waits for only min_batch_interval.
+  bool has_urgent_request_ = false;
   std::deque<UnstableFlush> unstable_flushes_;
   std::size_t unstable_byte_count_ = 0;
   MonotonicTime opening_time_ = parts_.thread.current_time;

@@ -86,11 +86,27 @@ LockHandle::LockHandle(LockClient& lock_client, LockAcquisition acquisition,
 
 LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout,
                                         std::optional<MonotonicTime> deadline) {
+  wait_for_callback([this] { return ticket_->state >= LockState::granted; }, blocker_timeout,
+                    deadline);
+  return std::max(ticket_->state.load(), LockState::waiting);
+}
+
+void LockHandle::wait_for_report() {
+  const auto is_complete = [this] { return !ticket_->awaits_report || !is_granted(); };
+  // The callback of the grant may still be on its way.
+  while (!is_complete()) {
+    wait_for_callback(is_complete, std::nullopt, std::nullopt);
+  }
+}
+
+void LockHandle::wait_for_callback(absl::FunctionRef<bool()> is_complete,
+                                   std::optional<Duration> blocker_timeout,
+                                   std::optional<MonotonicTime> deadline) {
   OneShotEvent decision;
   {
     const std::scoped_lock lock(mutex_);
-    if (const LockState state = ticket_->state; state >= LockState::granted) {
-      return state;
+    if (is_complete()) {
+      return;
     }
     waiter_ = &decision;
     ticket_->is_awaited = true;
@@ -109,7 +125,6 @@ LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout,
   if (is_interrupted) {
     client_->throw_interruption();
   }
-  return std::max(ticket_->state.load(), LockState::waiting);
 }
 
 void throw_if_lock_failed(LockState state) {

@@ -5,6 +5,8 @@
 #include <mutex>
 #include <optional>
 
+#include <absl/functional/function_ref.h>
+
 #include "locking/lock_client.h"
 #include "runtime/one_shot_event.h"
 #include "transaction/transaction_client.h"
@@ -26,6 +28,8 @@ class LockHandle {
   // `deadline`.
   LockState wait_for_decision(std::optional<Duration> blocker_timeout = std::nullopt,
                               std::optional<MonotonicTime> deadline = std::nullopt);
+  // After an early grant, waits until it is stable or lost. Throws the client's interruption.
+  void wait_for_report();
   // Call before a commit that would release the request. If its report is lost with the epoch, the
   // release looks like a loss, and the commit's outcome tells the client more.
   void stop_reporting_loss() { reports_loss_ = false; }
@@ -37,6 +41,11 @@ class LockHandle {
   [[nodiscard]] bool is_granted() const { return ticket_->state == LockState::granted; }
 
  private:
+  // Waits for the next callback of the request, unless `is_complete`.
+  void wait_for_callback(absl::FunctionRef<bool()> is_complete,
+                         std::optional<Duration> blocker_timeout,
+                         std::optional<MonotonicTime> deadline);
+
   LockClient& lock_client_;
   TransactionClient* client_;
   std::atomic<bool> reports_loss_;

@@ -60,14 +60,41 @@ void TransactionLocks::throw_if_lock_lost() {
 }
 
 std::unique_ptr<LockHandle> TransactionLocks::request_lock(LockAcquisition acquisition) {
+  std::string read_set = acquisition.read_set;
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
   const LockState state = requester_.wait_for_decision(*handle);
   throw_if_lock_failed(state);
-  has_statement_barrier_ |= !handle->get_ticket().is_early;
+  if (handle->get_ticket().is_early) {
+    ++transaction_.services.counters.early_grant_count;
+    early_grant_ = {handle->get_number(), std::move(read_set)};
+  } else {
+    has_statement_barrier_ = true;
+  }
   return state == LockState::granted ? std::move(handle) : nullptr;
 }
 
-std::unique_ptr<LockHandle> TransactionLocks::request_free_lock(const LockRequest& request) {
+bool TransactionLocks::are_reads_certified() {
+  return early_grant_.request_number != 0 &&
+         early_grant_.covers_reads(transaction_.encode_speculative_reads());
+}
+
+// The report of an early grant is already on its way.
+void TransactionLocks::wait_for_statement_barrier() {
+  if (has_statement_barrier_) {
+    return;
+  }
+  const HeldLocks::LockMap& locks = held_locks_.get_locks();
+  if (const auto lock = locks.find(early_grant_.request_number); lock != locks.end()) {
+    lock->second.handle->wait_for_report();
+    throw_if_lock_failed(requester_.wait_for_decision(*lock->second.handle));
+  } else {
+    std::ignore = transaction_.wait_for_barrier();
+  }
+  has_statement_barrier_ = true;
+}
+
+std::unique_ptr<LockHandle> TransactionLocks::request_free_lock(const LockRequest& request,
+                                                                const std::string& read_set) {
   const auto must_wait = [&] {
     return transaction_.services.lock_client.has_independent_blocker(request,
                                                                      requester_.get_owner());
@@ -75,7 +102,8 @@ std::unique_ptr<LockHandle> TransactionLocks::request_free_lock(const LockReques
   if (must_wait()) {
     return nullptr;
   }
-  std::unique_ptr<LockHandle> handle = request_lock({request, LockWaitPolicy::no_wait});
+  std::unique_ptr<LockHandle> handle =
+      request_lock({.request = request, .policy = LockWaitPolicy::no_wait, .read_set = read_set});
   if (handle || must_wait()) {
     return handle;
   }
@@ -117,8 +145,9 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(const LockAcquisition
   const bool may_wait = acquisition.policy == LockWaitPolicy::wait;
   std::unique_ptr<LockHandle> handle;
   if (!may_wait || !(is_reference_blocked || reference_locks_.is_waiting())) {
-    handle = may_wait && must_prepare_wait() ? request_free_lock(acquisition.request)
-                                             : request_lock(acquisition);
+    handle = may_wait && must_prepare_wait()
+                 ? request_free_lock(acquisition.request, acquisition.read_set)
+                 : request_lock(acquisition);
   }
   // PostgreSQL would have waited for the earlier writes and parents first, whose holder may ask for
   // this lock next.
@@ -189,6 +218,7 @@ void TransactionLocks::begin_statement() {
   conflicting_keys_.clear();
   session_acquisitions_.clear();
   has_statement_barrier_ &= retry_count_ > 0;
+  early_grant_ = {};
   has_early_lock_ = has_skipped_new_keys_ = false;
   if (write_dependencies_) {
     write_dependencies_->begin_statement();
@@ -231,7 +261,7 @@ void TransactionLocks::announce_table_keys(LockRequest& request) {
   }
 }
 
-WriteLockResult TransactionLocks::lock_statement_writes() {
+WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation validation) {
   WriteDependencies& dependencies = get_write_dependencies();
   LockAcquisition acquisition;
   LockRequest& request = acquisition.request;
@@ -248,11 +278,16 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   }
   const bool needs_request = !request.intervals.empty();
   if (needs_request) {
+    // The request's keys are then the statement's only dependencies beside its reads.
+    if (validation != StatementValidation::always && conflicting_keys_.empty() &&
+        statement.depends_only_on_keys()) {
+      acquisition.read_set = transaction_.encode_speculative_reads();
+    }
     const EffectSet effects = transaction_.get_statement_effects();
     std::unique_ptr<LockHandle> handle;
     if (has_early_lock_ || effects.contains(Effect::routine_call) ||
         effects.contains(Effect::setting_change)) {
-      handle = request_free_lock(request);
+      handle = request_free_lock(request, acquisition.read_set);
       if (handle) {
         record_grant(*handle, /*expects_changes=*/true);
       } else {
@@ -409,6 +444,7 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
       const auto [first, last] = std::ranges::minmax(intervals, {}, &KeyInterval::begin);
       intervals = {{first.begin, last.end}};
     }
+    acquisition.read_set = transaction_.encode_speculative_reads();
     if (!acquire_keys(std::move(acquisition), expects_changes)) {
       throw LockError("55P03",
                       fmt::format("could not obtain lock on row in relation \"{}\"", table_name));

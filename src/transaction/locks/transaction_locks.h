@@ -14,6 +14,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "transaction/locks/deferred_write_locks.h"
+#include "transaction/locks/early_grant.h"
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
 #include "transaction/locks/reference_locks.h"
@@ -27,7 +28,6 @@ enum class AdvisoryScope : std::uint8_t { transaction, session };
 enum class WriteLockResult : std::uint8_t {
   // No request was needed.
   already_held,
-  // The grant was a barrier.
   granted,
   // A written key, a parent or a search for children has changed. The statement must be retried.
   changed,
@@ -129,7 +129,7 @@ class TransactionLocks {
   // At READ COMMITTED, call after a speculative run, also if it has failed. Locks its
   // WriteDependencies with one request. If that has to wait, and the wait might belong under a
   // routine's handler or before another lock of the run, it starts the final run instead.
-  [[nodiscard]] WriteLockResult lock_statement_writes();
+  [[nodiscard]] WriteLockResult lock_statement_writes(StatementValidation validation);
 
   // These are for the writes of a final run, and are in final_run_locks.cc.
 
@@ -202,6 +202,10 @@ class TransactionLocks {
   // Whether this node has applied every commit that was acknowledged before the statement, because
   // a lock request has been decided since.
   [[nodiscard]] bool has_statement_barrier() const { return has_statement_barrier_; }
+  // Makes that true.
+  void wait_for_statement_barrier();
+  // Whether an early grant has certified all that the speculative run has read.
+  [[nodiscard]] bool are_reads_certified();
   // Whether DeferredWriteLocks holds a lock, or has a row of record_unchanged_row().
   [[nodiscard]] bool has_deferred_locks() const {
     return deferred_write_locks_ && (!deferred_write_locks_->get_locks().empty() ||
@@ -258,7 +262,8 @@ class TransactionLocks {
   [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(const LockAcquisition& acquisition,
                                                          bool expects_changes = true);
   // Returns null if the request would have to wait for another transaction.
-  [[nodiscard]] std::unique_ptr<LockHandle> request_free_lock(const LockRequest& request);
+  [[nodiscard]] std::unique_ptr<LockHandle> request_free_lock(const LockRequest& request,
+                                                              const std::string& read_set = {});
   void record_grant(const LockHandle& handle, bool expects_changes);
   // Takes an explicit lock or the locks of writes from reserved_locks_, or else from the sequencer,
   // and adds them to held_locks_. Returns false if they are unavailable.
@@ -311,6 +316,8 @@ class TransactionLocks {
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
   // The keys that the final run will probably need, and that are neither held nor reserved.
   std::unique_ptr<LockRequest> expected_keys_;
+  // The latest one of the run.
+  EarlyGrant early_grant_;
   bool has_statement_barrier_ = false;
   // The speculative run has taken a lock before those of its earlier writes.
   bool has_early_lock_ = false;

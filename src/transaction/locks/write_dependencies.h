@@ -108,6 +108,11 @@ class WriteDependencies {
     bool has_generated_keys = false;
     // A running plan of a final run has yet to request its locks.
     bool is_pending = false;
+
+    [[nodiscard]] bool depends_only_on_keys() const {
+      return !has_unlocked_keys && searches.is_empty() && guarded_searches.is_empty() &&
+             predecessor_searches.empty();
+    }
   };
   // Returns the dependencies since the last call, and assigns the keys that need a lock to
   // `request`, except those of add_table_keys().

@@ -41,7 +41,7 @@ TEST_F(LockTest, StatementAfterALostLockFails) {
 }
 
 // `other` takes the lock that `client` has lost, and adds a child.
-class ReacquiredLockTest : public LockTest {
+class LostLockTest : public LockTest {
  protected:
   void SetUp() override {
     LockTest::SetUp();
@@ -58,32 +58,31 @@ class ReacquiredLockTest : public LockTest {
   const std::string count_children = "SELECT count(*) FROM children";
 };
 
-TEST_F(ReacquiredLockTest, NextQuerySeesTheOtherHolder) {
+TEST_F(LostLockTest, NextQueryFails) {
   insert_child_under_lost_lock();
-  EXPECT_THAT(client.exchange(make_statement(count_children) + sync_message), HasSubstr("D(1)"));
-  other.run_query("INSERT INTO children VALUES (2)");
-  EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
+  EXPECT_THAT(client.exchange(make_statement(count_children) + sync_message),
+              HasSubstr("E(40001)"));
+  EXPECT_EQ(client.run_query("COMMIT"), "C(ROLLBACK) Z(I)");
 }
 
-TEST_F(ReacquiredLockTest, PortalThatWasBoundEarlierReturnsNoRow) {
+TEST_F(LostLockTest, PortalThatWasBoundEarlierReturnsNoRow) {
   client.exchange(make_parse("", count_children) + make_bind("", {}) + flush_message);
   insert_child_under_lost_lock();
   EXPECT_EQ(client.exchange(make_execute() + sync_message), "E(40001) Z(E)");
   EXPECT_EQ(client.run_query("COMMIT"), "C(ROLLBACK) Z(I)");
 }
 
-TEST_F(ReacquiredLockTest, WriteThatWasBoundEarlierSeesTheOtherHolder) {
+TEST_F(LostLockTest, WriteThatWasBoundEarlierFails) {
   client.exchange(make_parse("", "INSERT INTO counts " + count_children) + make_bind("", {}) +
                   flush_message);
   insert_child_under_lost_lock();
-  client.exchange(make_execute() + sync_message);
-  EXPECT_THAT(client.run_query("COMMIT; TABLE counts"), HasSubstr("D(1)"));
+  EXPECT_EQ(client.exchange(make_execute() + sync_message), "E(40001) Z(E)");
+  EXPECT_EQ(client.run_query("COMMIT"), "C(ROLLBACK) Z(I)");
 }
 
-TEST_F(ReacquiredLockTest, CursorThatWasDeclaredEarlierReturnsNoRow) {
+TEST_F(LostLockTest, CursorThatWasDeclaredEarlierReturnsNoRow) {
   client.run_query("DECLARE c CURSOR FOR " + count_children);
   insert_child_under_lost_lock();
-  client.run_query("SELECT 1");
   EXPECT_EQ(client.run_query("FETCH c"), "T E(40001) Z(E)");
   EXPECT_EQ(client.run_query("COMMIT"), "C(ROLLBACK) Z(I)");
 }
