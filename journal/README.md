@@ -65,6 +65,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Very wide rows and the memory budget](wide-rows.md)
 - [Storage's processor time, disk bursts and memory](storage-cpu.md)
 - [Changing the ttl of rows that exist](row-expiry.md)
+- [Large values under their own keys](external-values.md)
 - [An expiry clock that a wrong time server cannot advance](expiry-clock.md)
 - [Salvaging the only copy](salvage.md)
 

@@ -74,14 +74,9 @@ std::filesystem::path make_quarantine_path(const std::filesystem::path& path) {
                                           path.filename().string());
 }
 
-std::size_t get_table_prefix_size(std::string_view key) {
-  std::string_view remainder = key;
-  sql::read_storage_prefix(remainder);
-  return key.size() - remainder.size();
-}
-
 KeyPrefixRule make_key_prefix_rule() {
-  return {sql::first_column_rule_name, sql::get_first_column_prefix_size, get_table_prefix_size};
+  return {sql::first_column_rule_name, sql::get_first_column_prefix_size,
+          sql::get_table_prefix_size};
 }
 
 }  // namespace

@@ -27,7 +27,8 @@ struct KeyPrefixRule {
   // Zero if `key`, which may be any bytes, has no complete prefix. Every key that starts with that
   // prefix must give the same size. Null: no key has one.
   std::size_t (*get_prefix_size)(std::string_view key) = nullptr;
-  // The same for the shorter prefix that all keys of one table or index share.
+  // The same for the shorter prefix that all keys of one table or index share. The last keys
+  // under it may have longer ones.
   std::size_t (*get_table_prefix_size)(std::string_view key) = nullptr;
 };
 

@@ -57,8 +57,8 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
   cursor->transaction = &state;
   cursor->snapshot = state.get_visible_snapshot(mode.visibility);
   cursor->rows = cursor->snapshot->scan(range, direction);
-  if (auto written_rows =
-          state.writes.scan(range, direction, state.get_visible_position(mode.visibility))) {
+  cursor->write_position = state.get_visible_position(mode.visibility);
+  if (auto written_rows = state.writes.scan(range, direction, cursor->write_position)) {
     cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
                                          direction, state.get_write_expiry_time(mode.visibility));
   }
@@ -122,6 +122,7 @@ bool Cursor::observe_next_rows() {
 
 void Cursor::expect_bulk_read(FieldSet fields) {
   state_->rows->expect_bulk_read(fields);
+  state_->is_bulk_read = true;
 }
 
 WallTime Cursor::get_expiry() const {

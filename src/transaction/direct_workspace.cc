@@ -106,6 +106,20 @@ RowVersion DirectWorkspace::read_visible_row(std::string_view key, std::string* 
   return version;
 }
 
+std::optional<std::string_view> DirectWorkspace::read_dependent_value(
+    std::string_view key, std::optional<Visibility> visibility, std::string& buffer) {
+  if (const Mutation* write = find_write(key, visibility ? get_visible_count(*visibility) : 0)) {
+    return write->kind == MutationKind::put ? std::optional(write->value) : std::nullopt;
+  }
+  if (!read_row(*snapshot_, key, &buffer, &client_).is_present()) {
+    return std::nullopt;
+  }
+  if (buffer.size() > max_byte_count) {
+    throw_exceeded();
+  }
+  return buffer;
+}
+
 bool DirectWorkspace::begin_scan(KeyRange range, ReadMode mode) {
   if (std::ranges::any_of(
           std::span(writes_).first(get_visible_count(mode.visibility)), [&](const Mutation& write) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <exception>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -63,6 +64,9 @@ class DirectWorkspace {
   [[noreturn]] void throw_exceeded();
   [[nodiscard]] RowVersion read_visible_row(std::string_view key, std::string* value,
                                             ReadMode mode);
+  // Sees the writes with `visibility`. A scan passes nullopt, because its rows have none.
+  [[nodiscard]] std::optional<std::string_view> read_dependent_value(
+      std::string_view key, std::optional<Visibility> visibility, std::string& buffer);
   // Returns whether the passed part of `range` must be recorded.
   [[nodiscard]] bool begin_scan(KeyRange range, ReadMode mode);
   // Does not throw.

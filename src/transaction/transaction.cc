@@ -174,6 +174,7 @@ Transaction::State::~State() {
     cursor->transaction = nullptr;
     cursor->forget_observed_rows();
     cursor->rows.reset();
+    cursor->dependent_reader.reset();
     cursor->snapshot.reset();
   }
 }

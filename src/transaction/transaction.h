@@ -68,6 +68,11 @@ class Cursor {
   [[nodiscard]] WallTime get_expiry() const;
   // Of the commit that wrote the row.
   [[nodiscard]] SequenceNumber get_sequence_number() const;
+  // As Transaction::read_dependent_value(), in the state that the cursor iterates. After its first
+  // prefix_size bytes, `key` is a suffix of the current key, whose rest all rows share.
+  [[nodiscard]] std::optional<std::string_view> read_dependent_value(std::string_view key,
+                                                                     std::size_t prefix_size,
+                                                                     std::string& buffer) const;
 
  private:
   bool observe_next_rows();
@@ -110,6 +115,11 @@ class Transaction {
   [[nodiscard]] bool get(std::string_view key, std::string& value, ReadMode mode = {},
                          WallTime* expiry = nullptr);
   [[nodiscard]] bool contains(std::string_view key, ReadMode mode = {});
+  // Reads a key that is only ever written together with a row that the caller has just read, so it
+  // records nothing. The result may refer to `buffer`, and is valid until the next such read.
+  [[nodiscard]] std::optional<std::string_view> read_dependent_value(std::string_view key,
+                                                                     Visibility visibility,
+                                                                     std::string& buffer);
   // The commit that wrote the snapshot's row, or zero if it is absent. Ignores the transaction's
   // own writes. Certified at every level.
   [[nodiscard]] SequenceNumber read_commit_sequence_number(std::string_view key);

@@ -13,6 +13,7 @@
 
 #include "common/assert.h"
 #include "transaction/commit/snapshot_comparison.h"
+#include "transaction/dependent_reader.h"
 #include "transaction/earlier_reads.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/row_deadlines.h"
@@ -242,6 +243,10 @@ struct Cursor::State : Cursor::Position {
   // That of `rows`.
   std::shared_ptr<const Snapshot> snapshot;
   std::unique_ptr<RowIterator> rows;
+  // Null until it is used.
+  std::unique_ptr<DependentReader> dependent_reader;
+  // `rows` has the transaction's writes before it.
+  WritePosition write_position;
   ScanDirection direction = ScanDirection::forward;
   // The transaction's set that records the passed range, or null.
   ReadSet* read_set = nullptr;
@@ -251,6 +256,7 @@ struct Cursor::State : Cursor::Position {
   // Otherwise the cursor itself pins the snapshot.
   bool has_view = false;
   bool is_started = false;
+  bool is_bulk_read = false;
   // Doubles with each batch, so that a short scan decodes few rows in vain.
   std::uint16_t max_batch_size = 1;
   const StoredRow* batch_end = nullptr;

@@ -234,6 +234,9 @@ class Node:
     def get_connection_string(self, **parameters: Any) -> str:
         defaults = {"host": self.host, "port": self.sql_port, "dbname": "quorate", "user": "admin"}
         defaults |= {"password": ADMIN_PASSWORD, "connect_timeout": 30}
+        # libpq ignores the variable once a connection has options of its own.
+        if "options" in parameters and "PGOPTIONS" in os.environ:
+            parameters["options"] = f"{os.environ['PGOPTIONS']} {parameters['options']}"
         return psycopg.conninfo.make_conninfo(**(defaults | parameters))
 
     def open_connection(

@@ -91,6 +91,9 @@ void load_tables(const Options& options, const Backend& backend) {
     for (const std::string& statement : backend.get_schema_statements()) {
       connection.execute_statement(statement);
     }
+    if (options.has_external_details) {
+      connection.execute_statement("ALTER TABLE parcels ALTER details SET STORAGE EXTERNAL");
+    }
     std::string depots;
     for (std::int64_t id = 1; id <= options.depot_count; ++id) {
       depots += fmt::format("{}\t0\n", id);

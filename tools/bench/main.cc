@@ -145,6 +145,8 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_flag("--mixed", options.is_mixed,
                "Add triggers, clerks, backlog uploads and reports to evening-sort; drops the table "
                "status_reports");
+  app.add_flag("--external-details", options.has_external_details,
+               "Load the parcels' details with SET STORAGE EXTERNAL");
   app.add_option("--trailers", options.trailer_count,
                  "For trailer-sort, which drops the table trailers")
       ->check(CLI::Range(1, 100'000));
@@ -208,6 +210,9 @@ void complete_options(const CLI::App& app, Arguments& arguments) {
   if (options.is_mixed &&
       (options.workload != Workload::evening_sort || options.protocol != Protocol::postgres)) {
     throw std::invalid_argument("--mixed needs the workload evening-sort and --protocol=postgres");
+  }
+  if (options.has_external_details && options.protocol != Protocol::postgres) {
+    throw std::invalid_argument("--external-details needs --protocol=postgres");
   }
   if (options.is_mixed && app.count("--parcel-exponent") == 0) {
     options.parcel_exponent = mixed_parcel_exponent;

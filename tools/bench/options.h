@@ -40,6 +40,10 @@ struct Options {
   Workload workload = Workload::evening_sort;
   // See mixed_evening.h.
   bool is_mixed = false;
+  // Stores the parcels' details under their own keys, which gains disk reads and log bytes once the
+  // data exceeds the memory. Off, because the headline has an untuned schema. See
+  // journal/external-values.md.
+  bool has_external_details = false;
   // Standbys come last.
   std::vector<Endpoint> endpoints;
   Protocol protocol = Protocol::postgres;

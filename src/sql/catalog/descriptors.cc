@@ -169,6 +169,9 @@ std::vector<std::string> Relation::list_key_names(const Index& index) const {
 
 ElementAttributes ElementAttributes::from_table(const Relation& table) {
   ElementAttributes attributes;
+  for (std::size_t position = 0; position < table.columns.size(); ++position) {
+    collect_attribute(attributes.column_storages, position, table.columns[position].storage);
+  }
   for (const Index& index : table.indexes) {
     for (const IndexKey& key : index.keys) {
       collect_attribute(attributes.key_collations, attributes.key_names.size(),
@@ -207,6 +210,9 @@ ElementAttributes ElementAttributes::from_table(const Relation& table) {
 }
 
 void ElementAttributes::assign_to_table(Relation& table) const {
+  for (std::size_t position = 0; position < table.columns.size(); ++position) {
+    restore_attribute(column_storages, position, table.columns[position].storage);
+  }
   auto key_name = key_names.begin();
   std::size_t key_position = 0;
   for (Index& index : table.indexes) {

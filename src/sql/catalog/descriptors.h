@@ -111,6 +111,34 @@ enum class ColumnGeneration : std::uint8_t {
   stored,               // default_expression refers to other columns
 };
 
+// Where the values of a column are stored. See sql/table/external_values.h. Cluster version 6.
+struct ColumnStorage {
+  // The values of pg_attribute.attstorage. With `plain` and `main`, new values stay in their rows.
+  enum class Mode : char {
+    type_default = 0,
+    plain = 'p',
+    main = 'm',
+    extended = 'x',
+    external = 'e'
+  };
+
+  Mode mode = Mode::type_default;
+  // New values of any size are external.
+  bool separates_all_values = false;
+  // A stored value may be external although it is small, or its column is dropped.
+  bool has_irregular_values = false;
+
+  // The state after the mode changes, without a rewrite.
+  [[nodiscard]] ColumnStorage with_mode(Mode new_mode) const {
+    const bool is_external = new_mode == Mode::external;
+    return {new_mode, is_external, has_irregular_values || is_external};
+  }
+  // Call it when every row is written to new storage.
+  void reset_after_rewrite() { has_irregular_values = separates_all_values; }
+  friend bool operator==(const ColumnStorage&, const ColumnStorage&) = default;
+  void serialize(auto& archive) { archive(mode, separates_all_values, has_irregular_values); }
+};
+
 struct Column {
   std::string name;
   Type type;
@@ -126,6 +154,8 @@ struct Column {
   // Nullopt means NULL.
   std::optional<std::string> missing_value;
   std::string comment;
+  // Stored in ElementAttributes.
+  ColumnStorage storage;
 
   // Whether names and `*` resolve to this column.
   [[nodiscard]] bool is_visible() const { return !is_dropped && !is_row_id; }
@@ -495,7 +525,7 @@ using VirtualRowProducer = std::function<void(
 
 struct Relation;
 
-// The fields of a table's indexes and constraints that exist from cluster version 4 on.
+// The fields of a table's columns, indexes and constraints that exist from cluster version 4 on.
 struct ElementAttributes {
   // Of all keys of all indexes. Empty if none has a name.
   std::vector<std::string> key_names;
@@ -509,6 +539,8 @@ struct ElementAttributes {
   std::map<Oid, std::string> index_attributes;
   // By the OID of a constraint or a trigger.
   std::map<Oid, Oid> parent_oids;
+  // By the column's index. Only those that are set.
+  std::map<std::size_t, ColumnStorage> column_storages;
 
   [[nodiscard]] static ElementAttributes from_table(const Relation& table);
   void assign_to_table(Relation& table) const;
@@ -641,7 +673,7 @@ struct Relation {
           tag_field<188>(forces_row_security), tag_field<210>(attributes.key_collations),
           tag_field<211>(attributes.key_operator_classes),
           tag_field<212>(attributes.text_library_versions),
-          tag_field<213>(attributes.token_methods));
+          tag_field<213>(attributes.token_methods), tag_field<220>(attributes.column_storages));
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {

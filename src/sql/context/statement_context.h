@@ -62,6 +62,8 @@ struct StatementContext : ExecutionIdentity {
   bool is_in_block = false;
   // session_replication_role is replica.
   bool is_replica = false;
+  // The setting quorate.force_external_values.
+  bool forces_external_values = false;
   // The setting row_security. Without it, a statement fails if a policy would apply.
   bool allows_row_security = true;
   // Set for a utility statement.

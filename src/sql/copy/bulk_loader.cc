@@ -223,11 +223,11 @@ void BulkLoader::check_foreign_keys() const {
   const RowDecoder decoder(table, list_all_columns(table));
   Row row(table.columns.size());
   EventQueue events;
-  for (Cursor cursor = transaction.scan_prefix(
-           make_storage_prefix(table.get_clustered_index().storage_id), ScanDirection::forward,
-           {ReadIntent::uncertified, Visibility::latest});
+  for (Cursor cursor =
+           transaction.scan(get_index_keys(table.get_clustered_index()).get_range(),
+                            ScanDirection::forward, {ReadIntent::uncertified, Visibility::latest});
        cursor.next(); context_.check_interrupts()) {
-    decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
+    decoder.decode_row(cursor, row);
     for (const ForeignKey& foreign_key : foreign_keys) {
       if (const auto event =
               make_child_event(foreign_key, {.new_row = row, .new_row_key = cursor.get_key()},
@@ -301,7 +301,12 @@ void BulkLoader::throw_duplicate(const ChunkList& chunks, const DuplicateKey& du
         continue;
       }
       Row row(table.columns.size());
-      plan_.decoder.decode_row(rows.get_key(row_index), rows.get_put(row_index).value, row);
+      const auto read_value = [&](std::string_view value_key, std::string& /*buffer*/) {
+        const RowSegment& values = chunk->segments.back();
+        return values.get_put(values.find_lower_bound(value_key)).value;
+      };
+      plan_.decoder.decode_row(rows.get_key(row_index), rows.get_put(row_index).value, row,
+                               ValueSource(read_value));
       try {
         throw_duplicate_key(table, index, row, context_);
       } catch (SqlError& error) {

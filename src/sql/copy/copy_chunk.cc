@@ -127,7 +127,8 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
   const Relation& table = *plan_.table;
   EvaluationContext& evaluation = *context.evaluation;
   const WallTime expiry_time = BulkInserter(*context.transaction).get_expiry_time();
-  builders.resize(1 + plan_.secondary_indexes.size());
+  // The last is for external values.
+  builders.resize(2 + plan_.secondary_indexes.size());
   builders[0].reserve_bytes(chunk.input.size() / 4 * 5);
   chunk.row_count = chunk.expired_size = 0;
   CopyFieldSplitter splitter(parser_.get_options().format);
@@ -160,6 +161,11 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
       encode_row_key(row_key, table, row);
       plan_.encoder.encode_value(value, row);
       EvaluationScope::check_allocation(value.size());
+      plan_.encoder.separate_values(row_key, value, *context.transaction,
+                                    [&](std::string_view key, std::string_view encoding) {
+                                      builders.back().add_put(key, encoding, expiry,
+                                                              is_expired ? row_number : 0);
+                                    });
       builders[0].add_put(row_key, value, expiry, row_number);
       for (auto builder = builders.begin() + 1;
            const IndexEntryEncoder& index_encoder : plan_.secondary_indexes) {

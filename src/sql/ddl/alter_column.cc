@@ -297,6 +297,8 @@ std::optional<RetypedColumns> retype_columns(
     }
     const Type type = new_table.columns[index].type =
         resolve_new_type(ddl, table, index, definition);
+    new_table.columns[index].storage =
+        table.columns[index].storage.with_mode(ColumnStorage::Mode::type_default);
     conversions.push_back(
         analyze_conversion(ddl, original_table, index, type, definition.raw_default));
     require_retypable_column(ddl, table, index, type);
@@ -353,6 +355,29 @@ void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnInde
       !type.is(types::timestamptz)) {
     throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
   }
+}
+
+void set_column_storage(DdlContext& ddl, const Relation& table,
+                        const PgQuery__AlterTableCmd& command) {
+  using enum ColumnStorage::Mode;
+  static const std::map<std::string, ColumnStorage::Mode> modes = {
+      {"plain", plain}, {"main", main}, {"extended", extended}, {"external", external}};
+  const std::string name(get_string(*command.def));
+  const auto mode = modes.find(convert_to_lower_case(name));
+  if (mode == modes.end()) {
+    throw_sql_error(SqlState::invalid_parameter_value, "invalid storage type \"{}\"", name);
+  }
+  const ColumnIndex index = resolve_column(table, command.name);
+  if (mode->second != plain && get_type_length(table.columns[index].type) != -1) {
+    throw_unsupported("a storage other than PLAIN for a column of fixed size");
+  }
+  // Earlier releases accept the statement too.
+  if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v6) {
+    return ddl.send_notice("SET STORAGE has no effect until every node is upgraded");
+  }
+  ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
+    edited.columns[index].storage = edited.columns[index].storage.with_mode(mode->second);
+  });
 }
 
 void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex index) {

@@ -19,6 +19,8 @@ void alter_column_default(DdlContext& ddl, const Relation& table,
                           const PgQuery__AlterTableCmd& command);
 void set_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
 void drop_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+void set_column_storage(DdlContext& ddl, const Relation& table,
+                        const PgQuery__AlterTableCmd& command);
 void add_identity(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
 void alter_identity(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
 // DROP IDENTITY and DROP EXPRESSION.

@@ -198,11 +198,12 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
         ObjectDropper(ddl, command.behavior).drop_constraint(table.oid, constraint->oid);
       }
       return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
+      return set_column_storage(ddl, table, command);
     // These tune PostgreSQL's storage and statistics, or restate what always holds here.
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetOptions:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
       std::ignore = resolve_column(table, command.name);
       return;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
@@ -257,6 +258,7 @@ void repeat_in_partitions(DdlContext& ddl, const Relation& root, const Command& 
       break;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
       break;
     default:
       return;

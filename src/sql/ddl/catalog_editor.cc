@@ -147,6 +147,15 @@ void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
   }
 }
 
+// For quorate.force_external_values.
+void separate_new_columns(Relation& table, const Relation* old_table) {
+  const std::size_t old_count = old_table != nullptr ? old_table->columns.size() : 0;
+  for (std::size_t index = old_count; index < table.columns.size(); ++index) {
+    ColumnStorage& storage = table.columns[index].storage;
+    storage.separates_all_values = storage.has_irregular_values = true;
+  }
+}
+
 bool has_new_user_typed_field(const Relation& old_relation, const Relation& relation) {
   for (std::size_t index = 0; index < relation.columns.size(); ++index) {
     if (const Type type = relation.columns[index].type;
@@ -267,6 +276,10 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
                       relation->name, max_table_element_count);
     }
     reject_row_locator_columns(*relation);
+    if (context_.forces_external_values && relation->kind == RelationKind::table &&
+        context_.transaction->get_cluster_version() >= ClusterVersion::v6) {
+      separate_new_columns(*relation, catalog_->find_relation(relation->oid));
+    }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
       if (old_relation->column_rewrite && relation->column_rewrite &&
           !only_loses_referencing_tables(*old_relation, *relation) &&

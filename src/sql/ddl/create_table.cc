@@ -23,6 +23,7 @@ constexpr std::uint32_t like_defaults = 1U << 3U;
 constexpr std::uint32_t like_generated = 1U << 4U;
 constexpr std::uint32_t like_identity = 1U << 5U;
 constexpr std::uint32_t like_indexes = 1U << 6U;
+constexpr std::uint32_t like_storage = 1U << 8U;
 
 // Adds a table's columns and clauses in PostgreSQL's order, which decides the generated names.
 class TableCreator {
@@ -162,6 +163,9 @@ class TableCreator {
       }
       if ((like.options & like_comments) != 0) {
         column.comment = original.comment;
+      }
+      if ((like.options & like_storage) != 0) {
+        column.storage = column.storage.with_mode(original.storage.mode);
       }
       append_column(table_, std::move(column));
     }

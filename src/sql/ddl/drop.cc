@@ -414,7 +414,14 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
     }
   }
   ddl_.editor.edit_relation(table_oid, [&](Relation& edited) {
-    edited.columns[column] = {.type = types::int8, .is_dropped = true};
+    Column& dropped = edited.columns[column];
+    const bool may_be_external =
+        dropped.storage.has_irregular_values ||
+        (edited.kind == RelationKind::table && get_type_length(dropped.type) == -1 &&
+         ddl_.context.transaction->get_cluster_version() >= ClusterVersion::v6);
+    dropped = {.type = types::int8,
+               .is_dropped = true,
+               .storage = {.has_irregular_values = may_be_external}};
     for (Constraint& constraint : edited.constraints) {
       std::erase(constraint.columns, column);
     }

@@ -74,7 +74,7 @@ void BatchReader::open(KeyRange keys) {
   if (cursor_) {
     const TableReference& table = *scan_->table;
     return cursor_->read_next_entry({slots + table.first_slot, table.relation->columns.size()})
-               ? std::optional(cursor_->get_entry_size())
+               ? std::optional(cursor_->get_entry_size() + cursor_->get_external_size())
                : std::nullopt;
   }
   if (!input_.next()) {

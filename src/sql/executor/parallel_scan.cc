@@ -89,11 +89,12 @@ class ParallelScan::WorkerRun {
         setup_(std::move(setup)),
         reservation_(std::move(reservation)),
         direction_(get_scan_direction(std::get<ScanNode>(setup_->driving_scan->details))),
-        splitter_(make_range_splitter(instance_.get_context(), keys, direction_)),
+        fields_(std::get<ScanNode>(setup_->driving_scan->details).layout->get_needed_fields()),
+        splitter_(make_range_splitter(instance_.get_context(), keys, direction_, fields_)),
         range_size_(first_range_size),
         progress_(describe_operation(
             instance_.get_context(), "SELECT", "scanning table",
-            *std::get<ScanNode>(setup_->driving_scan->details).table->relation, keys)),
+            *std::get<ScanNode>(setup_->driving_scan->details).table->relation, keys, fields_)),
         workers_(reservation_.get_lane_count()),
         tasks_(workers_.size(), reservation_.get_thread_count()) {}
 
@@ -127,9 +128,17 @@ class ParallelScan::WorkerRun {
     // Each entry causes so much work that reading it twice does not matter.
     const KeyRange keys = splitter_.get_remaining_keys();
     Cursor cursor = entry_reader_.scan(keys, direction_, {ReadIntent::uncertified});
+    const auto& scan = std::get<ScanNode>(setup_->driving_scan->details);
+    const bool has_rows = scan.index->index == &scan.table->relation->get_clustered_index();
     std::uint64_t entries_size = 0;
     while (cursor.next() && entries_size <= size) {
       entries_size += cursor.get_key().size() + cursor.get_value().size();
+      if (!has_rows) {
+        continue;
+      }
+      for (const ValueReference reference : list_value_references(cursor.get_value())) {
+        entries_size += fields_.contains(reference.field) ? reference.size : 0;
+      }
     }
     const bool is_forward = direction_ == ScanDirection::forward;
     std::string boundary(cursor.has_row() ? cursor.get_key() : is_forward ? keys.end : keys.begin);
@@ -235,6 +244,7 @@ class ParallelScan::WorkerRun {
   Transaction entry_reader_ = setup_->reader.fork_reader(nullptr);
   LaneReservation reservation_;
   ScanDirection direction_;
+  FieldSet fields_;
   RangeSplitter splitter_;
   double range_size_;
   std::optional<RangeSplitter::Part> session_part_;
@@ -348,8 +358,12 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
       context.transaction->estimate_range_size({keys->begin, keys->end}) + assumed_block_remainder);
   const double remaining_ratio =
       remaining_size / static_cast<double>(entry_count * cursor.get_entry_size());
+  const FieldSet fields = std::get<ScanNode>(control_.node->details).layout->get_needed_fields();
+  const auto total_size =
+      static_cast<double>(estimate_stored_size(*context.transaction, keys->get_range(), fields) +
+                          assumed_block_remainder);
   const double remaining_work =
-      remaining_ratio * static_cast<double>(session_work) + remaining_size / bytes_per_work_unit;
+      remaining_ratio * static_cast<double>(session_work) + total_size / bytes_per_work_unit;
   if (remaining_work < min_parallel_work || LaneReservation(context).get_lane_count() == 0) {
     return false;
   }
@@ -372,7 +386,7 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
   const double first_range_work = min_range_work / (4U << std::min(short_run_count_, 4U));
   run_ = std::make_unique<WorkerRun>(*this, std::move(setup), std::move(reservation),
                                      KeyRange{remaining_keys_.begin, remaining_keys_.end},
-                                     remaining_size * first_range_work / remaining_work);
+                                     total_size * first_range_work / remaining_work);
   return true;
 }
 

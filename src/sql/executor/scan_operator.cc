@@ -284,9 +284,11 @@ class IndexScanOperator final : public Operator {
       (early_slots.contains(scan_.table->first_slot + column) ? early_columns : late_columns)
           .push_back(column);
     }
-    early_layout_ = std::make_unique<ScanLayout>(table, *scan_.index->index, early_columns);
-    late_decoder_ =
-        late_columns.empty() ? nullptr : std::make_unique<RowDecoder>(table, late_columns);
+    early_layout_ = std::make_unique<ScanLayout>(table, *scan_.index->index, early_columns, false,
+                                                 scan_.unread_columns);
+    late_decoder_ = late_columns.empty()
+                        ? nullptr
+                        : std::make_unique<RowDecoder>(table, late_columns, scan_.unread_columns);
     cursor_ = IndexCursor(*early_layout_);
   }
 
@@ -551,7 +553,7 @@ class TokenScanOperator final : public Operator {
       : Operator(plan_instance),
         scan_(scan),
         row_(frame.slots + scan.table->first_slot, scan.table->relation->columns.size()),
-        decoder_(*scan.table->relation, scan.needed_columns),
+        decoder_(*scan.table->relation, scan.needed_columns, scan.unread_columns),
         row_prefix_(make_storage_prefix(scan.table->relation->get_clustered_index().storage_id)) {}
 
   void open() override {
@@ -561,8 +563,8 @@ class TokenScanOperator final : public Operator {
     next_key_.clear();
     candidates_ = open_token_stream(scan_, instance, mode_);
     if (candidates_ == nullptr) {
-      all_rows_.emplace(instance.get_context().transaction->scan_prefix(
-          row_prefix_, ScanDirection::forward, mode_));
+      all_rows_.emplace(instance.get_context().transaction->scan(
+          {row_prefix_, row_prefix_ + value_key_marker}, ScanDirection::forward, mode_));
     }
   }
 
@@ -577,8 +579,7 @@ class TokenScanOperator final : public Operator {
       row_key_.assign(row_prefix_).append(key);
       next_key_.assign(key).push_back('\0');
       instance.storage_work += seek_work;
-      if (ValueBuffer buffer; context.transaction->get(row_key_, buffer.bytes, mode_)) {
-        decoder_.decode_row(row_key_, buffer.bytes, row_);
+      if (decoder_.read_row(*context.transaction, row_key_, mode_, row_)) {
         return true;
       }
       if (!scan_.layout->may_have_stale_entries()) {
@@ -591,7 +592,7 @@ class TokenScanOperator final : public Operator {
       return false;
     }
     ++instance.storage_work;
-    decoder_.decode_row(all_rows_->get_key(), all_rows_->get_value(), row_);
+    decoder_.decode_row(*all_rows_, row_);
     return true;
   }
 

@@ -133,6 +133,8 @@ struct ScanNode {
   // compute those, because they would run with the reader's role.
   std::uint64_t omitted_key_mask = 0;
   std::vector<ColumnIndex> needed_columns;
+  // Those of them that an update or a delete only passes on, for which a reference suffices.
+  std::vector<ColumnIndex> unread_columns;
   std::shared_ptr<const ScanLayout> layout;
 
   // Each seek finds at most one row.

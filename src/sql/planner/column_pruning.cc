@@ -3,6 +3,7 @@
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
 #include "sql/table/index_cursor.h"
+#include "sql/table/write_plan.h"
 
 namespace quorate::sql {
 namespace {
@@ -46,12 +47,50 @@ void prune_scan(ScanNode& scan, SlotSet needed_slots, const SlotSet& row_slots) 
     }
   }
   scan.needed_columns.clear();
+  scan.unread_columns.clear();
   for (const Slot slot : needed_slots) {
     scan.needed_columns.push_back(slot - scan.table->first_slot);
   }
   if (scan.index != nullptr) {
     scan.layout = std::make_shared<ScanLayout>(*scan.table->relation, *scan.index->index,
                                                scan.needed_columns, calls_routine);
+  }
+}
+
+// Adds the slots that `node` and its descendants read, and their physical scans of `target_slot`.
+void inspect_input(PlanNode& node, Slot target_slot, SlotSet& read_slots,
+                   std::vector<ScanNode*>& target_scans) {
+  check_stack_space();
+  read_slots.insert_all(collect_read_slots(node.details));
+  if (auto* scan = std::get_if<ScanNode>(&node.details);
+      scan != nullptr && scan->index != nullptr && scan->table->first_slot == target_slot) {
+    target_scans.push_back(scan);
+  }
+  for (const PlanNodePtr& child : node.children) {
+    inspect_input(*child, target_slot, read_slots, target_scans);
+  }
+}
+
+// Spares the scan of the target the external values that neither the statement nor the table's
+// write plan uses. `input` has just been pruned, so no other plan shares its nodes.
+void select_unread_columns(const NodeDetails& details, PlanNode& input, SlotSet read_slots) {
+  const auto& modify = std::get<ModifyNode>(details);
+  if (modify.write_plan == nullptr || modify.command == CommandKind::insert) {
+    return;
+  }
+  std::vector<ScanNode*> scans;
+  inspect_input(input, modify.old_row_slot, read_slots, scans);
+  visit_node_expressions(
+      details, [&](const ExpressionPtr& expression) { read_slots.insert_all(expression->slots); });
+  for (ScanNode* scan : scans) {
+    scan->unread_columns = modify.write_plan->list_uninspected_columns();
+    std::erase_if(scan->unread_columns, [&](ColumnIndex column) {
+      return read_slots.contains(modify.old_row_slot + column) ||
+             read_slots.contains(modify.new_row_slot + column);
+    });
+    scan->layout = std::make_shared<ScanLayout>(
+        *scan->table->relation, *scan->index->index, scan->needed_columns,
+        scan->layout->may_have_stale_entries(), scan->unread_columns);
   }
 }
 
@@ -149,6 +188,9 @@ PlanNodePtr prune_node(const PlanNode& node, const SlotSet& needed_slots) {
       children[index] = prune_columns(child, child.produced_slots);
     }
     child_slots.insert_all(children[index]->free_slots);
+  }
+  if (std::holds_alternative<ModifyNode>(details)) {
+    select_unread_columns(details, *children[0], needed_slots);
   }
   return make_node(std::move(details), std::move(children), node.estimate);
 }

@@ -12,6 +12,7 @@
 #include "sql/schema_change/change_supervisor.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/table_parts.h"
 #include "sql/types/key_encoding.h"
 #include "storage/expiry_history.h"
 #include "transaction/snapshot_reads.h"
@@ -33,7 +34,10 @@ void visit_rows(const Snapshot& snapshot, KeyRange range,
 // The keys of one index, and the lost ranges among them.
 struct IndexDamage {
   IndexDamage(const Index& index, std::span<const LostRange> all_ranges)
-      : prefix(make_storage_prefix(index.storage_id)), prefix_end(get_prefix_end(prefix)) {
+      : IndexDamage(make_storage_prefix(index.storage_id),
+                    get_prefix_end(make_storage_prefix(index.storage_id)), all_ranges) {}
+  IndexDamage(std::string begin, std::string end, std::span<const LostRange> all_ranges)
+      : prefix(std::move(begin)), prefix_end(std::move(end)) {
     for (const LostRange& range : all_ranges) {
       if (range.begin < prefix_end && prefix < range.end) {
         ranges.push_back({std::max(range.begin, prefix), std::min(range.end, prefix_end),
@@ -70,13 +74,17 @@ class TableRepair {
         all_ranges_(ranges),
         report_directory_(std::move(report_directory)) {}
 
-  [[nodiscard]] bool has_lost_rows() const { return !row_damage_.ranges.empty(); }
+  [[nodiscard]] bool has_lost_rows() const {
+    return !row_damage_.ranges.empty() || has_incomplete_rows_;
+  }
 
   [[nodiscard]] const std::set<Oid>& get_failed_index_oids() const { return failed_index_oids_; }
 
   // Returns the table's lines of the summary.
   std::string repair_table() {
     remove_outdated_rows();
+    remove_incomplete_rows();
+    remove_orphaned_values();
     describe_lost_ranges();
     for (const Index& index : std::span(table_.indexes).subspan(1)) {
       if (has_lost_rows()) {
@@ -109,23 +117,43 @@ class TableRepair {
     database_.write_key(std::string(scratch_range.begin).append(clustered_key), "");
   }
 
-  void remove_outdated_rows() {
+  // A value that is lost becomes NULL.
+  void decode_row(const Snapshot& snapshot, const StoredRow& stored) {
+    const auto read_value = [&](std::string_view key, std::string& buffer) -> std::string_view {
+      if (!read_row(snapshot, key, &buffer).is_present()) {
+        buffer.clear();
+        append_stored_value(buffer, Value());
+      }
+      return buffer;
+    };
+    decoder_.decode_row(stored.key, stored.value, row_, ValueSource(read_value));
+  }
+
+  void remove_row(const Snapshot& snapshot, const StoredRow& stored, RowFile& file) {
+    decode_row(snapshot, stored);
+    file.append_row(row_);
+    record_lost_key(strip_storage_prefix(stored.key));
+    database_.write_key(stored.key, std::nullopt);
+  }
+
+  [[nodiscard]] std::vector<ColumnIndex> list_loadable_columns() const {
     std::vector<ColumnIndex> columns = list_all_columns(table_);
     std::erase_if(columns, [&](ColumnIndex column) {
       return !table_.columns[column].is_visible() ||
              table_.columns[column].generation == ColumnGeneration::stored;
     });
-    RowFile file = make_row_file("outdated-rows", std::move(columns));
+    return columns;
+  }
+
+  void remove_outdated_rows() {
+    RowFile file = make_row_file("outdated-rows", list_loadable_columns());
     for (const LostRange& range : row_damage_.ranges) {
-      visit_rows(*database_.take_snapshot(), {range.begin, range.end},
-                 [&](const StoredRow& stored) {
-                   if (range.may_be_outdated(stored.key, stored.version.sequence_number)) {
-                     decoder_.decode_row(stored.key, stored.value, row_);
-                     file.append_row(row_);
-                     record_lost_key(strip_storage_prefix(stored.key));
-                     database_.write_key(stored.key, std::nullopt);
-                   }
-                 });
+      const auto snapshot = database_.take_snapshot();
+      visit_rows(*snapshot, {range.begin, range.end}, [&](const StoredRow& stored) {
+        if (range.may_be_outdated(stored.key, stored.version.sequence_number)) {
+          remove_row(*snapshot, stored, file);
+        }
+      });
     }
     if (const std::uint64_t row_count = file.close_file(); row_count > 0) {
       summary_ += fmt::format(
@@ -135,8 +163,70 @@ class TableRepair {
     }
   }
 
+  [[nodiscard]] bool is_value_lost(const Snapshot& snapshot, const StoredRow& stored,
+                                   ValueReference reference) const {
+    const std::string key = make_value_key(stored.key, reference.field);
+    if (!value_damage_.contains_key(key)) {
+      return false;
+    }
+    const RowVersion version = read_row(snapshot, key, nullptr);
+    // A later write of the value would have written the row too.
+    return !version.is_present() ||
+           (version.sequence_number != stored.version.sequence_number &&
+            std::ranges::any_of(value_damage_.ranges, [&](const LostRange& range) {
+              return KeyRange{range.begin, range.end}.contains(key) &&
+                     range.may_be_outdated(key, version.sequence_number);
+            }));
+  }
+
+  void remove_incomplete_rows() {
+    if (value_damage_.ranges.empty()) {
+      return;
+    }
+    RowFile file = make_row_file("incomplete-rows", list_loadable_columns());
+    const auto snapshot = database_.take_snapshot();
+    visit_rows(*snapshot, {row_damage_.prefix, row_damage_.prefix_end}, [&](const StoredRow& row) {
+      if (std::ranges::any_of(list_value_references(row.value), [&](ValueReference reference) {
+            return is_value_lost(*snapshot, row, reference);
+          })) {
+        remove_row(*snapshot, row, file);
+      }
+    });
+    if (const std::uint64_t row_count = file.close_file(); row_count > 0) {
+      has_incomplete_rows_ = true;
+      summary_ += fmt::format(
+          "  {} rows are removed, because one of their large values is lost or may be outdated; {} "
+          "has them with the last known value, or NULL\n",
+          row_count, file.get_name());
+    }
+  }
+
+  // Those of lost or removed rows, and those whose removal is lost.
+  void remove_orphaned_values() {
+    if (row_damage_.ranges.empty() && value_damage_.ranges.empty()) {
+      return;
+    }
+    const auto snapshot = database_.take_snapshot();
+    std::string row_value;
+    visit_rows(*snapshot, {value_damage_.prefix, value_damage_.prefix_end},
+               [&](const StoredRow& value) {
+                 const std::string row_key = get_owning_row_key(value.key).value();
+                 const auto is_own_reference = [&](ValueReference reference) {
+                   return make_value_key(row_key, reference.field) == value.key;
+                 };
+                 const bool has_row = read_row(*snapshot, row_key, &row_value).is_present();
+                 if (!has_row && row_damage_.contains_key(row_key)) {
+                   record_lost_key(strip_storage_prefix(row_key));
+                 }
+                 if (!has_row ||
+                     std::ranges::none_of(list_value_references(row_value), is_own_reference)) {
+                   database_.write_key(value.key, std::nullopt);
+                 }
+               });
+  }
+
   void describe_lost_ranges() {
-    if (!has_lost_rows()) {
+    if (row_damage_.ranges.empty()) {
       return;
     }
     if (table_.find_primary_key() == nullptr) {
@@ -152,7 +242,7 @@ class TableRepair {
       if (stored == nullptr) {
         return std::string(otherwise);
       }
-      decoder_.decode_row(stored->key, stored->value, row_);
+      decode_row(*snapshot, *stored);
       return fmt::format("{:?}", primary_key.describe_key(row_, *context_.evaluation));
     };
     for (const LostRange& range : row_damage_.disjoint_ranges) {
@@ -170,7 +260,7 @@ class TableRepair {
     visit_rows(*snapshot, {prefix, get_prefix_end(prefix)}, [&](const StoredRow& entry) {
       const std::string_view clustered_key = get_clustered_key(index, entry.key, entry.value);
       const std::string row_key = row_damage_.prefix + std::string(clustered_key);
-      if (row_damage_.contains_key(row_key) &&
+      if ((has_incomplete_rows_ || row_damage_.contains_key(row_key)) &&
           !snapshot->get(row_key, nullptr).value().is_present()) {
         record_lost_key(clustered_key);
         database_.write_key(entry.key, std::nullopt);
@@ -195,9 +285,10 @@ class TableRepair {
     const MaintenanceScope maintenance(context_, table_.access.owner);
     const IndexEntryEncoder encoder(table_, index, context_);
     std::string key;
-    visit_rows(*database_.take_snapshot(), {row_damage_.prefix, row_damage_.prefix_end},
+    const auto snapshot = database_.take_snapshot();
+    visit_rows(*snapshot, {row_damage_.prefix, row_damage_.prefix_end},
                [&](const StoredRow& stored) {
-                 decoder_.decode_row(stored.key, stored.value, row_);
+                 decode_row(*snapshot, stored);
                  const std::string_view clustered_key = strip_storage_prefix(stored.key);
                  encoder.visit_existing_entries(
                      key, row_, clustered_key, *context_.evaluation, [&](EntryKind kind) {
@@ -239,6 +330,9 @@ class TableRepair {
       summary_ +=
           fmt::format("  {} has the keys of {} lost or removed rows\n", file.get_name(), key_count);
     }
+    if (row_damage_.ranges.empty()) {
+      return;
+    }
     summary_ += are_all_keys_known_ ? "  an intact index shows that no other row is missing\n"
                                     : "  no intact index shows which other rows are missing\n";
   }
@@ -248,10 +342,13 @@ class TableRepair {
   std::span<const LostRange> all_ranges_;
   std::filesystem::path report_directory_;
   StatementContext& context_ = database_.get_context();
-  const IndexDamage row_damage_{table_.get_clustered_index(), all_ranges_};
+  const KeyInterval row_keys_ = get_index_keys(table_.get_clustered_index());
+  const IndexDamage row_damage_{row_keys_.begin, row_keys_.end, all_ranges_};
+  const IndexDamage value_damage_{row_keys_.end, get_prefix_end(row_keys_.begin), all_ranges_};
   const RowDecoder decoder_{table_, list_all_columns(table_)};
   Row row_ = Row(table_.columns.size());
   bool are_all_keys_known_ = false;
+  bool has_incomplete_rows_ = false;
   std::set<Oid> failed_index_oids_;
   std::string summary_;
 };

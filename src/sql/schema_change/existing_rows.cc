@@ -45,7 +45,10 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
     lock_nonempty_table(context, table);
   }
   const KeyInterval table_keys = get_index_keys(table.get_clustered_index());
-  const KeyRange keys = step.keys.value_or(table_keys.get_range());
+  KeyRange keys = step.keys.value_or(table_keys.get_range());
+  // A step that an earlier release has planned may include the keys of external values.
+  keys.end = std::min<std::string_view>(keys.end, table_keys.end);
+  keys.begin = std::min(keys.begin, keys.end);
   Cursor cursor = context.transaction->scan(
       keys, ScanDirection::forward,
       {step.is_online ? ReadIntent::uncertified : ReadIntent::certified, Visibility::latest});
@@ -55,7 +58,7 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
   auto report_progress = [&, reported_key = std::string(keys.begin),
                           reported_count = row_count](std::string_view key) mutable {
     if (step.progress != nullptr) {
-      step.progress->add_bytes(context.transaction->estimate_range_size({reported_key, key}));
+      step.progress->add_bytes(estimate_stored_size(*context.transaction, {reported_key, key}));
       step.progress->add_rows(row_count - std::exchange(reported_count, row_count));
       reported_key = key;
     }
@@ -72,8 +75,7 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
       return std::string(cursor.get_key());
     }
     context.check_interrupts(row_step_count);
-    byte_count += cursor.get_value().size();
-    decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
+    byte_count += cursor.get_value().size() + decoder.decode_row(cursor, row);
     visitor(row, cursor);
   }
   report_progress(keys.end);
@@ -419,6 +421,7 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   }
   for (Column& column : new_table.columns) {
     column.missing_value.reset();
+    column.storage.reset_after_rewrite();
   }
   const std::shared_ptr<const Catalog> old_catalog = make_routine_catalog(editor, old_table);
   editor.put_descriptor(new_table);

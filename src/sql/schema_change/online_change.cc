@@ -419,8 +419,9 @@ class OnlineChange {
     // Another node may have begun the change.
     std::uint64_t done_size = operation.total_size;
     for (const ScanPartition& partition : partitions) {
-      done_size -= std::min(done_size, context_.transaction->estimate_range_size(
-                                           {partition.next_key, partition.end_key}));
+      done_size -= std::min(
+          done_size,
+          estimate_stored_size(*context_.transaction, {partition.next_key, partition.end_key}));
     }
     progress_->add_bytes(done_size);
   }

@@ -84,7 +84,9 @@ void sample_stratum(StatementContext& context, const Part& stratum, const Stratu
     for (Cursor cursor = open_cursor(context, part); remaining_count > 0 && cursor.next();) {
       context.check_interrupts();
       if (distribution(generator) < probability) {
-        visitor(cursor.get_key(), cursor.get_value());
+        ValueBuffer buffer;
+        visitor(cursor.get_key(),
+                ValueSource(cursor).expand_row(cursor.get_key(), cursor.get_value(), buffer.bytes));
         --remaining_count;
       }
     }

@@ -25,6 +25,7 @@ struct RowCountEstimate {
   double first_column_distinct_count = 0;
 };
 
+// `value` has no references.
 using SampleVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
 
 // Visits about effort.row_count rows, spread over `table`. The work does not grow with the size of

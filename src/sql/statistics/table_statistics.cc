@@ -96,7 +96,7 @@ TableStatistics collect_statistics(const Relation& table, const SamplingEffort& 
   const RowCountEstimate estimate = sample_rows(
       table, bounded_effort, context, [&](std::string_view key, std::string_view value) {
         Row row(column_count + expressions.size());
-        decoder.decode_row(key, value, row);
+        decoder.decode_row(key, value, row, {*context.transaction, Visibility::latest});
         for (std::size_t index = column_count; const auto& [text, expression] : expressions) {
           row[index++] = evaluate_or_null(expression, row, *context.evaluation);
         }

@@ -120,8 +120,11 @@ void emit_attribute(SystemScan& scan, Oid class_oid, std::int64_t number, const 
                  is_dropped ? 0 : column.type.get_declared_oid(), get_type_length(column.type),
                  number, is_array_type(column.type) ? 1 : 0, column.type.get_declared_typmod(),
                  is_passed_by_value(column.type), get_type_alignment(column.type),
-                 get_type_storage(column.type), column.is_not_null && !is_dropped,
-                 has_shown_default(column), column.is_identity() ? identity : '\0',
+                 column.storage.mode != ColumnStorage::Mode::type_default
+                     ? static_cast<char>(column.storage.mode)
+                     : get_type_storage(column.type),
+                 column.is_not_null && !is_dropped, has_shown_default(column),
+                 column.is_identity() ? identity : '\0',
                  column.generation == ColumnGeneration::stored ? 's' : '\0', is_dropped,
                  get_type_collation(column.type)});
 }

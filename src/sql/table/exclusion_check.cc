@@ -92,7 +92,6 @@ std::optional<Row> ExclusionCheck::search_group(const std::string& group_key,
   std::string entry_key;
   encoder_.encode_key(entry_key, row, {}, *context.evaluation);
   Row other_row(row.size());
-  std::string value;
   // No entry from this key on can conflict, whatever other writers do.
   std::string search_end = group_end;
   for (const auto& [range, direction] :
@@ -103,10 +102,10 @@ std::optional<Row> ExclusionCheck::search_group(const std::string& group_key,
       row_key = row_prefix +
                 std::string(get_clustered_key(get_index(), cursor.get_key(), cursor.get_value()));
       if (row_key == own_row_key ||
-          !transaction.get(row_key, value, {ReadIntent::uncertified, Visibility::latest})) {
+          !decoder_.read_row(transaction, row_key, {ReadIntent::uncertified, Visibility::latest},
+                             other_row)) {
         continue;
       }
-      decoder_.decode_row(row_key, value, other_row);
       if (are_conflicting(row, other_row, *context.evaluation)) {
         return other_row;
       }

@@ -284,14 +284,11 @@ std::optional<Row> search_orphan(const ForeignKeyEvent& event, StatementContext&
   Transaction& transaction = *context.transaction;
   std::optional<Row> orphan;
   if (event.kind == EventKind::missing_parent) {
-    std::string value;
-    if (transaction.get(event.child_row_key, value, constraint_read_mode)) {
-      Row row(foreign_key.child->columns.size());
-      RowDecoder(*foreign_key.child, foreign_key.constraint->columns)
-          .decode_row(event.child_row_key, value, row);
-      if (!is_reference_satisfied(foreign_key, row, transaction, ReadIntent::existence)) {
-        orphan = std::move(row);
-      }
+    Row row(foreign_key.child->columns.size());
+    if (RowDecoder(*foreign_key.child, foreign_key.constraint->columns)
+            .read_row(transaction, event.child_row_key, constraint_read_mode, row) &&
+        !is_reference_satisfied(foreign_key, row, transaction, ReadIntent::existence)) {
+      orphan = std::move(row);
     }
   } else if (get_action(event) == ReferentialAction::restrict ||
              !contains_parent(

@@ -36,7 +36,7 @@ std::vector<DataChecksum> summarize_rows(StatementContext& context, const Relati
   std::string key;
   for (Cursor cursor = open_cursor(context, keys, decoder.get_needed_fields()); cursor.next();) {
     context.check_interrupts();
-    decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
+    decoder.decode_row(cursor, row);
     const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
     const WallTime expiry = cursor.get_expiry();
     for (std::size_t index = 0; index < encoders.size(); ++index) {
@@ -58,32 +58,82 @@ DataChecksum summarize_entries(StatementContext& context, KeyRange keys) {
   return checksum;
 }
 
+// Adds up the `count` checksums that `summarize` returns for each part of `keys`.
+std::vector<DataChecksum> sum_parts(
+    const Relation& table, Oid index_oid, KeyRange keys, std::size_t count,
+    StatementContext& context, std::size_t thread_count,
+    absl::FunctionRef<std::vector<DataChecksum>(StatementContext&, KeyRange)> summarize) {
+  OperationDescription operation =
+      describe_operation(context, "verify", "checking indexes", table, keys);
+  operation.index_oid = index_oid;
+  Progress progress(operation);
+  std::vector<DataChecksum> totals(count);
+  process_table_parts(
+      context, {make_part_source(make_range_splitter(context, keys)), thread_count, &progress},
+      [&](StatementContext& part_context, const RangeSplitter::Part& part) -> PartCompletion {
+        return [&totals, checksums = summarize(part_context, part.get_range())] {
+          for (std::size_t position = 0; position < checksums.size(); ++position) {
+            totals[position] += checksums[position];
+          }
+        };
+      });
+  return totals;
+}
+
+// Both return a checksum of the keys, sizes and deadlines of external values.
+std::vector<DataChecksum> summarize_references(StatementContext& context, KeyRange keys) {
+  DataChecksum checksum;
+  for (Cursor cursor = open_cursor(context, keys, all_fields); cursor.next();) {
+    context.check_interrupts();
+    for (const ValueReference reference : list_value_references(cursor.get_value())) {
+      add_entry(checksum, make_value_key(cursor.get_key(), reference.field), encode(reference.size),
+                cursor.get_expiry());
+    }
+  }
+  return {checksum};
+}
+
+std::vector<DataChecksum> summarize_values(StatementContext& context, KeyRange keys) {
+  DataChecksum checksum;
+  for (Cursor cursor = open_cursor(context, keys, all_fields); cursor.next();) {
+    context.check_interrupts();
+    add_entry(checksum, cursor.get_key(), encode(cursor.get_value().size()), cursor.get_expiry());
+  }
+  return {checksum};
+}
+
+void compare_external_values(const Relation& table, StatementContext& context,
+                             std::size_t thread_count, IndexReport& report) {
+  const KeyInterval rows = get_index_keys(table.get_clustered_index());
+  const std::string end = get_prefix_end(rows.begin);
+  const KeyRange values{rows.end, end};
+  if (!open_cursor(context, values, all_fields).next() &&
+      std::ranges::none_of(table.columns, [](const Column& column) {
+        return column.storage.has_irregular_values;
+      })) {
+    return;
+  }
+  const DataChecksum expected =
+      sum_parts(table, 0, rows.get_range(), 1, context, thread_count, summarize_references)[0];
+  const DataChecksum found =
+      sum_parts(table, 0, values, 1, context, thread_count, summarize_values)[0];
+  if (found != expected) {
+    report.differences.push_back(fmt::format(
+        R"(the external values of table "{}" differ from its rows: expected {} values, found {})",
+        table.name, expected.row_count, found.row_count));
+  }
+}
+
 void compare_indexes(const Relation& table, std::span<const Index* const> indexes,
                      StatementContext& context, std::size_t thread_count, IndexReport& report) {
-  // Adds up what `summarize` returns for the parts of `index`.
-  const auto sum_parts = [&](const Index& index, const auto& summarize) {
-    const KeyInterval keys = get_index_keys(index);
-    OperationDescription operation =
-        describe_operation(context, "verify", "checking indexes", table, keys.get_range());
-    operation.index_oid = index.oid;
-    Progress progress(operation);
-    std::vector<DataChecksum> totals(indexes.size());
-    process_table_parts(
-        context,
-        {make_part_source(make_range_splitter(context, keys.get_range())), thread_count, &progress},
-        [&](StatementContext& part_context, const RangeSplitter::Part& part) -> PartCompletion {
-          return [&totals, checksums = summarize(part_context, part.get_range())] {
-            for (std::size_t position = 0; position < checksums.size(); ++position) {
-              totals[position] += checksums[position];
-            }
-          };
-        });
-    return totals;
+  const auto sum_index = [&](const Index& index, const auto& summarize) {
+    return sum_parts(table, index.oid, get_index_keys(index).get_range(), indexes.size(), context,
+                     thread_count, summarize);
   };
   std::vector<DataChecksum> expected;
   try {
     expected =
-        sum_parts(table.get_clustered_index(), [&](StatementContext& part_context, KeyRange keys) {
+        sum_index(table.get_clustered_index(), [&](StatementContext& part_context, KeyRange keys) {
           return summarize_rows(part_context, table, indexes, keys);
         });
   } catch (const SqlError& error) {
@@ -99,7 +149,7 @@ void compare_indexes(const Relation& table, std::span<const Index* const> indexe
   }
   for (std::size_t index = 0; index < indexes.size(); ++index) {
     const DataChecksum found =
-        sum_parts(*indexes[index], [](StatementContext& part_context, KeyRange keys) {
+        sum_index(*indexes[index], [](StatementContext& part_context, KeyRange keys) {
           return std::vector{summarize_entries(part_context, keys)};
         })[0];
     if (found != expected[index]) {
@@ -114,6 +164,7 @@ void compare_indexes(const Relation& table, std::span<const Index* const> indexe
 
 void check_indexes(const Relation& table, StatementContext& context, std::size_t thread_count,
                    IndexReport& report) {
+  compare_external_values(table, context, thread_count, report);
   std::vector<const Index*> indexes;
   for (const Index& index : std::span(table.indexes).subspan(1)) {
     if (index.is_ready) {

@@ -10,6 +10,7 @@ namespace {
 
 // Above the first byte of every encoded key.
 constexpr char prefix_end_byte = '\xFF';
+static_assert(prefix_end_byte == value_key_marker, "a scan must end before the external values");
 
 // The clustered key, which follows the index's own keys, is ascending.
 KeyOrder get_key_order(const Index& index, std::size_t key_index) {
@@ -29,9 +30,10 @@ bool is_column_in_entries(const Relation& table, const Index& index, ColumnIndex
 }
 
 ScanLayout::ScanLayout(const Relation& table, const Index& index,
-                       std::span<const ColumnIndex> needed_columns, bool may_have_stale_entries)
+                       std::span<const ColumnIndex> needed_columns, bool may_have_stale_entries,
+                       std::span<const ColumnIndex> unread_columns)
     : index_(&index),
-      decoder_(table, needed_columns),
+      decoder_(table, needed_columns, unread_columns),
       is_clustered_(index.storage_id == table.get_clustered_index().storage_id),
       has_columns_(!needed_columns.empty() || may_have_stale_entries),
       is_covering_(!may_have_stale_entries && index.token_method.empty()),
@@ -141,18 +143,19 @@ bool IndexCursor::read_point_entry(std::span<Value> row) {
   if (begin_key_.size() > max_key_size || !transaction_->get(begin_key_, value, mode_)) {
     return false;
   }
-  decode_entry(begin_key_, value, row);
+  decode_entry(begin_key_, value, row, get_point_source());
   return true;
 }
 
-void IndexCursor::decode_entry(std::string_view key, std::string_view value, std::span<Value> row) {
+void IndexCursor::decode_entry(std::string_view key, std::string_view value, std::span<Value> row,
+                               const ValueSource& source) {
   const std::string_view entry_key = key;
   const RowDecoder& decoder = layout_->decoder_;
   if (!layout_->has_columns_) {
     return;
   }
   if (layout_->is_clustered_) {
-    decoder.decode_row(key, value, row);
+    external_size_ = decoder.decode_row(key, value, row, source);
     return;
   }
   const Index& index = *layout_->index_;
@@ -218,7 +221,7 @@ bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryE
   if (!transaction_->get(row_key_, row_value, mode_)) {
     return false;
   }
-  layout_->decoder_.decode_value(row_value, row);
+  layout_->decoder_.decode_value(row_key_, row_value, row, get_point_source());
   std::string key;
   if (encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_), context) ==
       EntryKind::absent) {
@@ -257,7 +260,8 @@ std::string_view IndexCursor::get_leading_keys(std::size_t key_count) const {
 
 bool IndexCursor::fetch_row(std::span<Value> row) {
   if (reads_neighbouring_rows_ && find_in_row_cursor()) {
-    layout_->decoder_.decode_value(row_cursor_.value().get_value(), row);
+    layout_->decoder_.decode_value(row_key_, row_cursor_.value().get_value(), row,
+                                   ValueSource(row_cursor_.value()));
     return false;
   }
   ValueBuffer buffer;
@@ -266,7 +270,7 @@ bool IndexCursor::fetch_row(std::span<Value> row) {
     throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
                     layout_->index_->name);
   }
-  layout_->decoder_.decode_value(row_value, row);
+  layout_->decoder_.decode_value(row_key_, row_value, row, get_point_source());
   return true;
 }
 

@@ -22,14 +22,16 @@ class IndexEntryEncoder;
 // What a cursor reads. Built at plan time; immutable and thread-safe. `table` must outlive it.
 class ScanLayout {
  public:
-  // `index` is one of table.indexes. Only `needed_columns` are decoded.
+  // `index` is one of table.indexes. Only `needed_columns` are decoded. See RowDecoder for the
+  // last.
   ScanLayout(const Relation& table, const Index& index, std::span<const ColumnIndex> needed_columns,
-             bool may_have_stale_entries = false);
+             bool may_have_stale_entries = false, std::span<const ColumnIndex> unread_columns = {});
   // Decodes every column, as RowWriter needs of old rows.
   ScanLayout(const Relation& table, const Index& index);
 
   [[nodiscard]] const Relation& get_table() const { return decoder_.get_table(); }
   [[nodiscard]] const Index& get_index() const { return *index_; }
+  [[nodiscard]] FieldSet get_needed_fields() const { return decoder_.get_needed_fields(); }
   // False if each entry costs a second read, of its row.
   [[nodiscard]] bool is_covering() const { return is_covering_; }
   // The results of a user's function can change, after which a write misses the row's old entry.
@@ -89,6 +91,8 @@ class IndexCursor {
   [[nodiscard]] std::size_t get_entry_size() const {
     return cursor_.value().get_key().size() + cursor_.value().get_value().size();
   }
+  // The bytes of the external values that were last read with an entry of the clustered index.
+  [[nodiscard]] std::size_t get_external_size() const { return external_size_; }
   // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
   [[nodiscard]] bool next(std::span<Value> row) {
     const bool has_row = read_next_entry(row);
@@ -122,7 +126,8 @@ class IndexCursor {
   void allow_neighbouring_rows(bool is_allowed) { reads_neighbouring_rows_ = is_allowed; }
   // For a range: repeats the assignments of read_next_entry().
   void decode_current_entry(std::span<Value> row) {
-    decode_entry(cursor_.value().get_key(), cursor_.value().get_value(), row);
+    const Cursor& cursor = cursor_.value();
+    decode_entry(cursor.get_key(), cursor.get_value(), row, ValueSource(cursor));
   }
   // For a range: the current entry's encoded keys after IndexRange::equal_prefix.
   [[nodiscard]] std::string_view get_key_suffix() const {
@@ -130,7 +135,8 @@ class IndexCursor {
   }
   // Assigns further columns of the row that next() found in a range of the clustered index.
   void decode_current_row(const RowDecoder& decoder, std::span<Value> row) const {
-    decoder.decode_row(cursor_.value().get_key(), cursor_.value().get_value(), row);
+    const Cursor& cursor = cursor_.value();
+    decoder.decode_row(cursor.get_key(), cursor.get_value(), row, ValueSource(cursor));
   }
   // Releases the transaction's resources, and keeps the buffers.
   void close() {
@@ -151,7 +157,9 @@ class IndexCursor {
   // Tries to move row_cursor_ to row_key_.
   [[nodiscard]] bool find_in_row_cursor();
   void open_range(const IndexRange& range, ScanDirection direction);
-  void decode_entry(std::string_view key, std::string_view value, std::span<Value> row);
+  void decode_entry(std::string_view key, std::string_view value, std::span<Value> row,
+                    const ValueSource& source);
+  [[nodiscard]] ValueSource get_point_source() const { return {*transaction_, mode_.visibility}; }
 
   const ScanLayout* layout_;
   Transaction* transaction_ = nullptr;
@@ -164,6 +172,7 @@ class IndexCursor {
   // Set only if entries may be stale.
   std::string entry_key_;
   std::size_t prefix_size_ = 0;
+  std::size_t external_size_ = 0;
   ScanDirection direction_ = ScanDirection::forward;
 
   bool reads_neighbouring_rows_ = false;

@@ -31,9 +31,12 @@ InheritedIndex::InheritedIndex(const Relation& table, const IndexEntryEncoder& e
       decoder_(table, encoder.get_columns()),
       row_(table.columns.size()) {}
 
-EntryKind InheritedIndex::compute_entry(std::string_view row_key, std::string_view row_value,
-                                        std::string& entry_key) {
-  decoder_.decode_row(row_key, row_value, row_);
+EntryKind InheritedIndex::compute_entry(const Cursor& row, std::string& entry_key) {
+  decoder_.decode_row(row, row_);
+  return encode_entry(row.get_key(), entry_key);
+}
+
+EntryKind InheritedIndex::encode_entry(std::string_view row_key, std::string& entry_key) {
   try {
     return encoder_.encode_existing_key(entry_key, row_, strip_storage_prefix(row_key),
                                         *context_.evaluation);
@@ -45,18 +48,15 @@ EntryKind InheritedIndex::compute_entry(std::string_view row_key, std::string_vi
   }
 }
 
-bool InheritedIndex::has_entry(std::string_view row_key, std::string_view row_value,
-                               std::string_view entry_key) {
-  return compute_entry(row_key, row_value, computed_key_) != EntryKind::absent &&
-         computed_key_ == entry_key;
+bool InheritedIndex::has_entry(std::string_view row_key, std::string_view entry_key) {
+  return encode_entry(row_key, computed_key_) != EntryKind::absent && computed_key_ == entry_key;
 }
 
 bool InheritedIndex::is_entry_of_row(std::string_view entry_key, std::string_view clustered_key,
                                      ReadIntent intent) {
   const std::string row_key = row_prefix_ + std::string(clustered_key);
-  std::string value;
-  return context_.transaction->get(row_key, value, {intent, Visibility::latest}) &&
-         has_entry(row_key, value, entry_key);
+  return decoder_.read_row(*context_.transaction, row_key, {intent, Visibility::latest}, row_) &&
+         has_entry(row_key, entry_key);
 }
 
 std::string InheritedIndex::make_duplicate_prefix(std::string_view entry_key) const {
@@ -99,14 +99,16 @@ std::optional<std::string> InheritedIndex::find_row(std::string_view entry_key,
   if (are_entries_current || !is_unverified(transaction)) {
     return std::nullopt;
   }
-  for (Cursor rows = transaction.scan_prefix(row_prefix_, ScanDirection::forward, probe_mode);
+  for (Cursor rows = transaction.scan({row_prefix_, row_prefix_ + value_key_marker},
+                                      ScanDirection::forward, probe_mode);
        rows.next(); context_.check_interrupts()) {
     if (++scanned_row_count > max_scanned_row_count) {
       retry_after_background_work(context_, table_, is_unverified,
                                   "A unique index of an earlier release is being verified.");
     }
     const std::string_view clustered_key = strip_storage_prefix(rows.get_key());
-    if (has_entry(rows.get_key(), rows.get_value(), entry_key) && is_match(clustered_key)) {
+    decoder_.decode_row(rows, row_);
+    if (has_entry(rows.get_key(), entry_key) && is_match(clustered_key)) {
       return std::string(clustered_key);
     }
   }

@@ -23,8 +23,7 @@ class InheritedIndex {
 
   // Assigns the correct entry of a stored row to `entry_key`. A row has none if its key could only
   // be computed under the writer's settings.
-  EntryKind compute_entry(std::string_view row_key, std::string_view row_value,
-                          std::string& entry_key);
+  EntryKind compute_entry(const Cursor& row, std::string& entry_key);
   // Whether the row exists, and `entry_key` is its correct entry.
   [[nodiscard]] bool is_entry_of_row(std::string_view entry_key, std::string_view clustered_key,
                                      ReadIntent intent = ReadIntent::certified);
@@ -39,8 +38,9 @@ class InheritedIndex {
                                                     std::size_t& scanned_row_count);
 
  private:
-  [[nodiscard]] bool has_entry(std::string_view row_key, std::string_view row_value,
-                               std::string_view entry_key);
+  // Both are for row_.
+  EntryKind encode_entry(std::string_view row_key, std::string& entry_key);
+  [[nodiscard]] bool has_entry(std::string_view row_key, std::string_view entry_key);
   [[nodiscard]] std::string make_duplicate_prefix(std::string_view entry_key) const;
 
   const Relation& table_;

@@ -96,14 +96,15 @@ bool ModificationPipeline::is_modified_by_statement(std::span<const Value> row) 
   return writer_.is_modified_by_statement(row);
 }
 
-inline void ModificationPipeline::prepare_new_row(std::span<Value> row) {
+inline void ModificationPipeline::prepare_new_row(std::span<Value> row,
+                                                  std::span<const Value> old_row) {
   if (check_policies) [[unlikely]] {
     if (plan_.generated_columns) {
       plan_.generated_columns->complete_row(row, *context_.evaluation);
     }
     check_policies();
   }
-  prepare_row(plan_, row, context_);
+  prepare_row(plan_, row, context_, old_row);
 }
 
 void ModificationPipeline::begin_operation(TriggerEvent event,
@@ -204,14 +205,10 @@ void ModificationPipeline::require_current_row(std::span<const Value> old_row) {
   // A referential action has read the statement's own changes.
   std::string key;
   encode_row_key(key, *plan_.table, old_row);
-  std::string value;
-  if (context_.calling_role_oid == 0 ||
-      !context_.transaction->get(key, value, constraint_read_mode)) {
-    throw_nested_change(*plan_.table);
-  }
   Row current_row(old_row.size());
-  plan_.decoder.decode_row(key, value, current_row);
-  if (!std::ranges::equal(current_row, old_row, are_values_identical)) {
+  if (context_.calling_role_oid == 0 ||
+      !plan_.decoder.read_row(*context_.transaction, key, constraint_read_mode, current_row) ||
+      !std::ranges::equal(current_row, old_row, are_values_identical)) {
     throw_nested_change(*plan_.table);
   }
 }
@@ -271,7 +268,7 @@ bool ModificationPipeline::update_row(std::span<const Value> old_row, std::span<
 }
 
 void ModificationPipeline::store_update(std::span<const Value> old_row, std::span<Value> new_row) {
-  prepare_new_row(new_row);
+  prepare_new_row(new_row, old_row);
   require_current_row(old_row);
   writer_.update_row(old_row, new_row);
   statement_.own_write_end_ = context_.transaction->get_write_position();
@@ -292,11 +289,21 @@ bool ModificationPipeline::delete_row(std::span<const Value> old_row) {
   return true;
 }
 
-void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context) {
+void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context,
+                 std::span<const Value> old_row) {
   if (plan.generated_columns) {
     plan.generated_columns->complete_row(row, *context.evaluation);
   }
   const Relation& table = *plan.table;
+  const auto describe_row = [&] {
+    if (std::ranges::any_of(row, &Value::is_reference)) {
+      std::string key;
+      encode_row_key(key, table, old_row);
+      plan.decoder.read_external_values(key, row,
+                                        {*context.transaction, Visibility::statement_start});
+    }
+    return describe_failing_row(table, row, *context.evaluation);
+  };
   for (const ColumnIndex column : plan.domain_columns) {
     if (row[column].is_null()) {
       check_domain_constraints(row[column], table.columns[column].type, *context.evaluation);
@@ -311,7 +318,7 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
            .message = fmt::format(
                R"(null value in column "{}" of relation "{}" violates not-null constraint)",
                column_name, table.name),
-           .detail = describe_failing_row(table, row, *context.evaluation),
+           .detail = describe_row(),
            .column_name = column_name});
     }
   }
@@ -322,7 +329,7 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
           {.sqlstate = SqlState::check_violation,
            .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
                                   table.name, check.constraint->name),
-           .detail = describe_failing_row(table, row, *context.evaluation),
+           .detail = describe_row(),
            .constraint_name = check.constraint->name});
     }
   }

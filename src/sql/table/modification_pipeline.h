@@ -26,8 +26,9 @@ namespace quorate::sql {
 class PartitionRouter;
 enum class ModificationCause : std::uint8_t;
 
-// The rest of stage 1, and stage 2.
-void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context);
+// The rest of stage 1, and stage 2. An update passes `old_row`.
+void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context,
+                 std::span<const Value> old_row = {});
 
 // What the pipelines of one statement share. Not thread-safe.
 class StatementModifications {
@@ -69,7 +70,8 @@ class StatementModifications {
 
 // Changes one table's rows for one statement. The caller checks privileges, and supplies rows with
 // defaults and assignment casts applied, and NULL for dropped columns. An old row has every column,
-// as read with ScanLayout(table, index). Not thread-safe.
+// as read with ScanLayout(table, index), or with references as RowWriter::update_row() allows. Not
+// thread-safe.
 class ModificationPipeline {
  public:
   // All three must outlive the pipeline's use, and `plan` also the statement's events.
@@ -118,7 +120,7 @@ class ModificationPipeline {
  private:
   friend class PartitionRouter;
 
-  void prepare_new_row(std::span<Value> row);
+  void prepare_new_row(std::span<Value> row, std::span<const Value> old_row = {});
   // An update after its BEFORE triggers.
   void store_update(std::span<const Value> old_row, std::span<Value> new_row);
   [[nodiscard]] bool fire_before_triggers(std::span<const Value> old_row, std::span<Value> new_row);

@@ -1,11 +1,13 @@
 #include "sql/table/row_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <numeric>
 
 #include "sql/types/key_encoding.h"
 #include "sql/types/storage_encoding.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -16,13 +18,38 @@ constexpr std::uint64_t max_short_storage_id = 200;
 constexpr unsigned long_prefix_offset = 0xF0;
 
 constexpr std::size_t max_spare_buffer_capacity = std::size_t{1} << 20U;
-thread_local std::string spare_buffer;
+// For a row, and for one of its external values.
+thread_local std::array<std::string, 2> spare_buffers;
+thread_local std::size_t spare_buffer_count = 0;
 
 // Whether the column is restored from the clustered key, and therefore absent from the value.
 bool is_stored_in_key(const Relation& table, std::size_t column) {
   return std::ranges::any_of(table.get_clustered_index().keys, [&](const IndexKey& key) {
     return key.column == column && is_key_decodable(key.type);
   });
+}
+
+std::size_t get_separated_size(const Relation& table, ColumnIndex column) {
+  const ColumnStorage& storage = table.columns[column].storage;
+  if (storage.mode == ColumnStorage::Mode::plain || storage.mode == ColumnStorage::Mode::main ||
+      std::ranges::count(table.get_clustered_index().keys, column, &IndexKey::column) != 0) {
+    return SIZE_MAX;
+  }
+  // NULL takes one byte. So do an empty string and a small integer, which no reference could beat.
+  return storage.separates_all_values ? 2 : min_external_value_size;
+}
+
+// True for every value that is external because of its size, and for some smaller ones.
+bool is_large_value(const Value& value) {
+  constexpr std::size_t min_size = min_external_value_size - 16;
+  const ValueKind kind = value.get_kind();
+  if (kind != ValueKind::array && kind != ValueKind::record && kind != ValueKind::numeric) {
+    return value.get_string().size() >= min_size;
+  }
+  ValueBuffer buffer;
+  buffer.bytes.clear();
+  append_stored_value(buffer.bytes, value);
+  return buffer.bytes.size() >= min_size;
 }
 
 }  // namespace
@@ -95,6 +122,9 @@ RowEncoder::RowEncoder(const Relation& table) {
     if (!is_stored_in_key(table, column)) {
       value_columns_.push_back(table.columns[column].is_dropped ? std::nullopt
                                                                 : std::optional(column));
+      min_separated_size_ = std::min(
+          min_separated_size_, separated_sizes_.emplace_back(get_separated_size(table, column)));
+      has_irregular_values_ |= table.columns[column].storage.has_irregular_values;
     }
   }
 }
@@ -107,8 +137,37 @@ void RowEncoder::encode_value(std::string& value, std::span<const Value> row) co
   }
 }
 
-RowDecoder::RowDecoder(const Relation& table, std::span<const ColumnIndex> needed_columns)
-    : table_(&table) {
+void RowEncoder::separate_values(
+    std::string_view row_key, std::string& value, const Transaction& transaction,
+    absl::FunctionRef<void(std::string_view key, std::string_view encoding)> put_value) const {
+  if (!may_separate_values(value) || row_key.size() + value_key_overhead > max_key_size ||
+      transaction.get_cluster_version() < ClusterVersion::v6) {
+    return;
+  }
+  std::string result;
+  std::string_view remainder = value;
+  for (std::uint16_t field = 0; !remainder.empty(); ++field) {
+    const std::string_view encoding = take_stored_value(remainder);
+    if (encoding.size() < separated_sizes_[field] || starts_with_reference(encoding)) {
+      result.append(encoding);
+    } else {
+      put_value(make_value_key(row_key, field), encoding);
+      append_stored_value(result, Value::from_reference(encoding.size()));
+    }
+  }
+  value.assign(result);
+}
+
+bool RowEncoder::may_have_references(std::span<const Value> row) const {
+  return has_irregular_values_ || std::ranges::any_of(row, [](const Value& value) {
+           return value.is_inline() ? value.is_reference() : is_large_value(value);
+         });
+}
+
+RowDecoder::RowDecoder(const Relation& table, std::span<const ColumnIndex> needed_columns,
+                       std::span<const ColumnIndex> unread_columns)
+    : table_(&table), unread_columns_(unread_columns.begin(), unread_columns.end()) {
+  std::ranges::sort(unread_columns_);
   std::vector<bool> is_needed(table.columns.size());
   for (const ColumnIndex column : needed_columns) {
     is_needed[column] = true;
@@ -155,12 +214,44 @@ void RowDecoder::decode_key(std::string_view clustered_key, std::span<Value> row
   }
 }
 
-[[gnu::flatten]] void RowDecoder::decode_row(std::string_view row_key, std::string_view value,
-                                             std::span<Value> row) const {
+[[gnu::flatten]] std::size_t RowDecoder::decode_row(std::string_view row_key,
+                                                    std::string_view value, std::span<Value> row,
+                                                    const ValueSource& source) const {
   if (needs_key()) {
     decode_key(strip_storage_prefix(row_key), row);
   }
-  decode_value(value, row);
+  return decode_value(row_key, value, row, source);
+}
+
+std::size_t RowDecoder::decode_row(const Cursor& cursor, std::span<Value> row) const {
+  return decode_row(cursor.get_key(), cursor.get_value(), row, ValueSource(cursor));
+}
+
+bool RowDecoder::read_row(Transaction& transaction, std::string_view row_key, ReadMode mode,
+                          std::span<Value> row) const {
+  ValueBuffer buffer;
+  const bool exists = transaction.get(row_key, buffer.bytes, mode);
+  if (exists) {
+    decode_row(row_key, buffer.bytes, row, {transaction, mode.visibility});
+  }
+  return exists;
+}
+
+[[gnu::noinline]] std::size_t RowDecoder::read_external_values(std::string_view row_key,
+                                                               std::span<Value> row,
+                                                               const ValueSource& source) const {
+  std::size_t total_size = 0;
+  std::uint16_t position = 0;
+  for (const StoredField& field : value_fields_) {
+    position += field.skipped_count;
+    if (Value& value = row[field.column];
+        value.is_reference() && !std::ranges::binary_search(unread_columns_, field.column)) {
+      total_size += value.get_referenced_size();
+      value = source.read_value(row_key, {position, value.get_referenced_size()});
+    }
+    ++position;
+  }
+  return total_size;
 }
 
 FieldSet RowDecoder::get_needed_fields() const {
@@ -182,11 +273,13 @@ std::vector<ColumnIndex> RowDecoder::list_value_columns() const {
   return columns;
 }
 
-ValueBuffer::ValueBuffer() : bytes(std::move(spare_buffer)) {}
+ValueBuffer::ValueBuffer()
+    : bytes(spare_buffer_count > 0 ? std::move(spare_buffers[--spare_buffer_count])
+                                   : std::string()) {}
 
 ValueBuffer::~ValueBuffer() {
-  if (bytes.capacity() <= max_spare_buffer_capacity) {
-    spare_buffer = std::move(bytes);
+  if (bytes.capacity() <= max_spare_buffer_capacity && spare_buffer_count < spare_buffers.size()) {
+    spare_buffers[spare_buffer_count++] = std::move(bytes);
   }
 }
 

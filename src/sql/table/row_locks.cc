@@ -16,12 +16,8 @@ namespace {
 
 bool read_table_row(Transaction& transaction, const Relation& table, std::string_view key,
                     std::span<Value> row) {
-  std::string value;
-  if (!transaction.get(key, value, constraint_read_mode)) {
-    return false;
-  }
-  RowDecoder(table, list_all_columns(table)).decode_row(key, value, row);
-  return true;
+  return RowDecoder(table, list_all_columns(table))
+      .read_row(transaction, key, constraint_read_mode, row);
 }
 
 // Another transaction has committed `key`.
@@ -75,7 +71,7 @@ void lock_plan_writes(StatementContext& context) {
   if (const std::optional<std::string> changed_key = locks.lock_plan_writes()) {
     // The key may be one that ON CONFLICT handles.
     if (!locks.has_skipped_new_keys()) {
-      throw_if_duplicate(*changed_key, context);
+      throw_if_duplicate(get_owning_row_key(*changed_key).value_or(*changed_key), context);
     }
     transaction.require_retry(RetryReason::changed_dependency);
   }

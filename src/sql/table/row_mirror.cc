@@ -5,6 +5,7 @@
 
 #include "common/random.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/table/external_value_writer.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/violations.h"
 #include "transaction/locks/transaction_locks.h"
@@ -36,8 +37,15 @@ Relation make_rewritten_table(const Relation& table) {
   if (const std::optional<ColumnRewrite> rewrite = std::exchange(new_table.column_rewrite, {})) {
     new_table.completed_rewrite_oid = rewrite->oid;
     new_table.columns.resize(std::max<std::size_t>(table.columns.size(), rewrite->position + 1));
-    new_table.columns[rewrite->position] = rewrite->column;
-    new_table.columns[rewrite->position].missing_value.reset();
+    Column& column = new_table.columns[rewrite->position];
+    const bool keeps_type = column.type == rewrite->column.type;
+    const ColumnStorage storage = std::exchange(column, rewrite->column).storage;
+    column.storage = keeps_type ? storage : ColumnStorage();
+    column.missing_value.reset();
+    // No SET STORAGE can overlap this rewrite.
+    for (Column& rewritten : new_table.columns) {
+      rewritten.storage.reset_after_rewrite();
+    }
     for (const auto& [oid, definition] : std::exchange(new_table.rewritten_checks, {})) {
       std::ranges::find(new_table.constraints, oid, &Constraint::oid)->check_expression =
           definition;
@@ -111,6 +119,12 @@ bool RowMirror::put_row(std::span<const Value> row, WallTime expiry,
   if (contains_duplicate(row, *context.transaction)) {
     return false;
   }
+  // A step may overwrite a writer's copy, whose values have been separated by another descriptor.
+  if (!conversion_) {
+    std::string row_key;
+    encode_row_key(row_key, table_, row);
+    remove_external_values(row_key, *context.transaction);
+  }
   encode_copy(row, expiry, context, [&](const Mutation& put, bool /*is_row*/) {
     context.transaction->put(put.key, put.value, put.expiry);
   });
@@ -131,6 +145,10 @@ void RowMirror::encode_copy(std::span<const Value> row, WallTime expiry, Stateme
   }
   ValueBuffer buffer;
   encoder_.encode_value(buffer.bytes, row);
+  encoder_.separate_values(row_key, buffer.bytes, *context.transaction,
+                           [&](std::string_view key, std::string_view encoding) {
+                             add_put({MutationKind::put, key, encoding, expiry}, false);
+                           });
   add_put({MutationKind::put, row_key, buffer.bytes, expiry}, true);
   const std::string_view clustered_key = strip_storage_prefix(row_key);
   for (const IndexEntryEncoder& index : secondary_indexes_) {
@@ -147,6 +165,9 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   encode_row_key(row_key, table_, row);
   Row copy;
   const KeyState state = read_copy(row_key, row, *context.transaction, copy);
+  if (state == KeyState::own_copy && encoder_.may_have_references(copy)) {
+    remove_external_values(row_key, *context.transaction);
+  }
   if (state != KeyState::other_row) {
     context.transaction->remove(row_key);
   } else if (auto* dependencies = context.transaction->get_locks().find_write_dependencies()) {
@@ -161,6 +182,12 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
                                  *context.evaluation,
                                  [&](EntryKind) { context.transaction->remove(entry_key); });
   }
+}
+
+void RowMirror::remove_external_values(std::string_view row_key, Transaction& transaction) const {
+  ExternalValueWriter values(encoder_, transaction);
+  values.read_old_row(row_key, ReadIntent::uncertified);
+  values.remove_old_values();
 }
 
 void RowMirror::find_unused_key_range(std::span<const Value> row, Transaction& transaction) const {
@@ -193,7 +220,7 @@ RowMirror::KeyState RowMirror::read_copy(std::string_view row_key, std::span<con
     return KeyState::unused;
   }
   copy.resize(table_.columns.size());
-  decoder_.decode_row(row_key, buffer.bytes, copy);
+  decoder_.decode_row(row_key, buffer.bytes, copy, {transaction, Visibility::latest});
   if (!row_id_column_ ||
       copy[*row_id_column_].get_integer() == row[*row_id_column_].get_integer()) {
     return KeyState::own_copy;

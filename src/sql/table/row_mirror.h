@@ -32,8 +32,8 @@ class RowMirror {
   [[nodiscard]] bool put_row(std::span<const Value> row, WallTime expiry,
                              StatementContext& context) const;
   void remove_row(std::span<const Value> row, StatementContext& context) const;
-  // Passes the puts of put_row() to `add_put`, with true for the row and false for an index entry.
-  // Does not look for a duplicate.
+  // Passes the puts of put_row() to `add_put`, with true for the row and false for an index entry
+  // or an external value. Does not look for a duplicate.
   void encode_copy(std::span<const Value> row, WallTime expiry, StatementContext& context,
                    absl::FunctionRef<void(const Mutation&, bool)> add_put) const;
   // Whether put_row() may write other index entries each time, and so must not repeat for a row.
@@ -61,6 +61,8 @@ class RowMirror {
   // Assigns the row at `row_key` to `copy`, if there is one.
   KeyState read_copy(std::string_view row_key, std::span<const Value> row, Transaction& transaction,
                      Row& copy) const;
+  // The caller writes `row_key`.
+  void remove_external_values(std::string_view row_key, Transaction& transaction) const;
   [[nodiscard]] Row convert_row(std::span<const Value> row, StatementContext& context) const;
 
   Relation table_;

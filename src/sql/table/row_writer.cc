@@ -10,6 +10,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/table/change_capture.h"
+#include "sql/table/external_value_writer.h"
 #include "sql/table/inherited_index.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
@@ -212,16 +213,9 @@ const std::string* RowWriter::find_conflict(std::span<const Value> row,
   Transaction& transaction = *context_->transaction;
   const Index& clustered_index = plan_->table->get_clustered_index();
   const auto read_existing_row = [&](const std::string& key) {
-    if (existing_row.empty()) {
-      return transaction.contains(key, constraint_read_mode);
-    }
-    ValueBuffer buffer;
-    std::string& value = buffer.bytes;
-    const bool exists = transaction.get(key, value, constraint_read_mode);
-    if (exists) {
-      plan_->decoder.decode_row(key, value, existing_row);
-    }
-    return exists;
+    return existing_row.empty()
+               ? transaction.contains(key, constraint_read_mode)
+               : plan_->decoder.read_row(transaction, key, constraint_read_mode, existing_row);
   };
 
   if (!plan_->row_id_column && is_arbiter(clustered_index, arbiters) &&
@@ -274,10 +268,19 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
                       : KeyChange::moved_committed_row;
     require_unused_row_key(new_row);
     record_reused_row_key();
-    context_->transaction->remove(old_row_key_);
   }
   const WallTime expiry = compute_row_deadline(table.expiry, new_row, *context_);
-  put_row(new_row, expiry);
+  ExternalValueWriter values(plan_->encoder, *context_->transaction);
+  if (plan_->encoder.may_have_references(old_row)) [[unlikely]] {
+    values.read_old_row(old_row_key_);
+    put_row(values.retain_values(old_row, new_row, row_key_, expiry), expiry, values);
+    values.remove_old_values();
+  } else {
+    put_row(new_row, expiry, values);
+  }
+  if (is_moved) {
+    context_->transaction->remove(old_row_key_);
+  }
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     if (index.has_tokens() && !is_moved && !table.expiry) [[unlikely]] {
       update_token_entries(index, old_row, new_row, expiry);
@@ -310,6 +313,11 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
 
 void RowWriter::delete_row(std::span<const Value> old_row) {
   encode_old_row_key(old_row);
+  if (plan_->encoder.may_have_references(old_row)) [[unlikely]] {
+    ExternalValueWriter values(plan_->encoder, *context_->transaction);
+    values.read_old_row(old_row_key_);
+    values.remove_old_values();
+  }
   context_->transaction->remove(old_row_key_);
   // If the statement gives this primary key to another row, the write buffer shows only an update.
   if (dependencies_ != nullptr && !plan_->row_id_column) {
@@ -381,7 +389,8 @@ void RowWriter::write_new_row(std::span<const Value> row,
   const WallTime expiry =
       kept_deadline ? *kept_deadline : compute_row_deadline(plan_->table->expiry, row, *context_);
   record_reused_row_key();
-  put_row(row, expiry);
+  ExternalValueWriter values(plan_->encoder, *context_->transaction);
+  put_row(row, expiry, values);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     put_index_entry(
         index, row, expiry,
@@ -427,10 +436,13 @@ void RowWriter::require_unused_row_key(std::span<const Value> row) {
   }
 }
 
-void RowWriter::put_row(std::span<const Value> row, WallTime expiry) {
+void RowWriter::put_row(std::span<const Value> row, WallTime expiry, ExternalValueWriter& values) {
   ValueBuffer buffer;
   std::string& value = buffer.bytes;
   plan_->encoder.encode_value(value, row);
+  if (plan_->encoder.may_separate_values(value)) [[unlikely]] {
+    values.put_values(row_key_, value, expiry);
+  }
   context_->transaction->put(row_key_, value, expiry);
 }
 

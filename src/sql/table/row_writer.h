@@ -19,6 +19,7 @@ class WriteDependencies;
 namespace quorate::sql {
 
 struct WritePlan;
+class ExternalValueWriter;
 class IndexEntryEncoder;
 
 inline constexpr std::int64_t row_id_step = 1024;
@@ -48,7 +49,8 @@ class RowWriter {
   // `row`, without reading any key twice.
   [[nodiscard]] bool try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
                                     std::span<Value> existing_row);
-  // Leaves unchanged index entries alone.
+  // Leaves unchanged index entries and external values alone. Both rows may have references in
+  // the columns of WritePlan::list_uninspected_columns().
   void update_row(std::span<const Value> old_row, std::span<const Value> new_row);
   void delete_row(std::span<const Value> old_row);
   // Certifies or locks `row` as an update would.
@@ -81,7 +83,7 @@ class RowWriter {
   void record_reused_row_key();
   void encode_old_row_key(std::span<const Value> old_row);
   void require_unused_row_key(std::span<const Value> row);
-  void put_row(std::span<const Value> row, WallTime expiry);
+  void put_row(std::span<const Value> row, WallTime expiry, ExternalValueWriter& values);
   void put_mirrored_row(std::span<const Value> row, WallTime expiry);
   // Writes only the entries that differ.
   void update_token_entries(const IndexEntryEncoder& index, std::span<const Value> old_row,

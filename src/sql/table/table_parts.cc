@@ -8,19 +8,20 @@ namespace quorate::sql {
 
 KeyInterval get_index_keys(const Index& index) {
   const std::string prefix = make_storage_prefix(index.storage_id);
-  return {prefix, get_prefix_end(prefix)};
+  return {prefix, prefix + value_key_marker};
 }
 
 OperationDescription describe_operation(const StatementContext& context, std::string_view command,
                                         std::string_view phase, const Relation& table,
-                                        KeyRange keys) {
+                                        KeyRange keys, FieldSet fields) {
   const TransactionClient* client = context.transaction->get_client();
-  return {.command = command,
-          .phase = phase,
-          .process_id = client != nullptr ? client->get_process_id() : 0,
-          .role_oid = context.role_oid,
-          .table_oid = table.oid,
-          .total_size = context.transaction->fork_reader(nullptr).estimate_range_size(keys)};
+  return {
+      .command = command,
+      .phase = phase,
+      .process_id = client != nullptr ? client->get_process_id() : 0,
+      .role_oid = context.role_oid,
+      .table_oid = table.oid,
+      .total_size = estimate_stored_size(context.transaction->fork_reader(nullptr), keys, fields)};
 }
 
 std::size_t count_usable_threads(const StatementContext& context) {
@@ -29,13 +30,15 @@ std::size_t count_usable_threads(const StatementContext& context) {
              : std::min<std::size_t>(context.max_worker_count, get_background_thread_count());
 }
 
-RangeSplitter make_range_splitter(StatementContext& context, KeyRange keys,
-                                  ScanDirection direction) {
+RangeSplitter make_range_splitter(StatementContext& context, KeyRange keys, ScanDirection direction,
+                                  FieldSet fields) {
   constexpr std::uint32_t steps_per_estimate = 16;
   const auto reader = std::make_shared<Transaction>(context.transaction->fork_reader(nullptr));
-  const auto estimate_size = [&context, reader](KeyRange range) {
+  const auto estimate_size = [&context, reader,
+                              external_fields =
+                                  list_external_fields(*reader, keys, fields)](KeyRange range) {
     context.check_interrupts(steps_per_estimate);
-    return reader->estimate_range_size(range);
+    return estimate_stored_size(*reader, range, external_fields);
   };
   return {keys, estimate_size, direction};
 }

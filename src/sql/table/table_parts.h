@@ -15,15 +15,16 @@ namespace quorate::sql {
 [[nodiscard]] OperationDescription describe_operation(const StatementContext& context,
                                                       std::string_view command,
                                                       std::string_view phase, const Relation& table,
-                                                      KeyRange keys);
+                                                      KeyRange keys, FieldSet fields = all_fields);
 
 // The background threads that the context's statement may use.
 [[nodiscard]] std::size_t count_usable_threads(const StatementContext& context);
 
-// By the sizes of the committed rows. `context` must outlive the result, which checks its
-// interrupts.
+// By the sizes of the committed rows, with their external values in `fields`. `context` must
+// outlive the result, which checks its interrupts.
 [[nodiscard]] RangeSplitter make_range_splitter(StatementContext& context, KeyRange keys,
-                                                ScanDirection direction = ScanDirection::forward);
+                                                ScanDirection direction = ScanDirection::forward,
+                                                FieldSet fields = all_fields);
 
 // As process_parts(). `process` gets `context`, or a worker's, which has the same snapshot, catalog
 // and settings, but no session. Its certified reads count as those of context.transaction. A worker

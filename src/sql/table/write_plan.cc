@@ -17,6 +17,40 @@ bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
 
 }  // namespace
 
+std::vector<ColumnIndex> WritePlan::list_uninspected_columns() const {
+  if (triggers != nullptr || capture != nullptr || mirror != nullptr || table->partitioning ||
+      partition_constraint) {
+    return {};
+  }
+  std::vector<bool> is_inspected(table->columns.size());
+  const auto add_columns = [&](std::span<const ColumnIndex> columns) {
+    std::ranges::for_each(columns, [&](ColumnIndex column) { is_inspected[column] = true; });
+  };
+  if (generated_columns) {
+    generated_columns->visit_expressions(
+        [&](const StandaloneExpression& expression) { add_columns(expression.column_positions); });
+  }
+  for (const Check& check : checks) {
+    add_columns(check.condition.get_expression().column_positions);
+  }
+  // These include the columns of exclusion constraints.
+  for (const IndexEntryEncoder& index : secondary_indexes) {
+    add_columns(index.get_columns());
+  }
+  for (const ForeignKey& foreign_key : outgoing_foreign_keys) {
+    add_columns(foreign_key.constraint->columns);
+  }
+  for (const ForeignKey& foreign_key : incoming_foreign_keys) {
+    add_columns(foreign_key.referenced_columns);
+  }
+  if (table->expiry && table->expiry->column) {
+    is_inspected[*table->expiry->column] = true;
+  }
+  std::vector<ColumnIndex> columns = list_all_columns(*table);
+  std::erase_if(columns, [&](ColumnIndex column) { return is_inspected[column]; });
+  return columns;
+}
+
 std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, ModificationCause cause,
                                                    StatementContext& context,
                                                    const Relation* routing_table) {

@@ -63,6 +63,10 @@ struct WritePlan {
   std::shared_ptr<const ChangeCapture> capture;
   // Those of a domain, if the cause can supply a NULL that no conversion has checked.
   std::vector<ColumnIndex> domain_columns;
+
+  // The columns of which no stage of an update or a delete needs more than whether they are NULL.
+  // A new stage must be added here.
+  [[nodiscard]] std::vector<ColumnIndex> list_uninspected_columns() const;
 };
 
 // Binds the table's expressions. `table` belongs to context.catalog, or outlives the result.

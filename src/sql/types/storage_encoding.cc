@@ -29,6 +29,8 @@ enum Tag : std::uint8_t {
   multidimensional_tag = 18,
   caseless_string_tag = 19,
   search_query_tag = 20,
+  // From cluster version 6 on.
+  reference_tag = 21,
   // The low bits of these hold the integer or the size.
   small_integer_tag = 0x40,
   short_string_tag = 0x80,
@@ -215,6 +217,11 @@ Value decode_multidimensional_array(std::string_view body, int depth) {
     case array_tag:
     case record_tag:
       return decode_composite(body, tag == record_tag, depth);
+    case reference_tag:
+      if (depth > 0) {
+        throw DecodeError("an element or a field is a reference");
+      }
+      return Value::from_reference(decoder.read_varint());
     default:
       throw DecodeError(fmt::format("unknown value tag {}", tag));
   }
@@ -266,8 +273,8 @@ constexpr std::array<std::uint8_t, 256> fixed_value_sizes = [] {
 }
 
 // Decodes the common kinds straight into `output`: copying a Value that was just written in parts
-// stalls the processor.
-[[gnu::always_inline]] inline void assign_value(Value& output, std::string_view encoding) {
+// stalls the processor. Returns whether it is a reference.
+[[gnu::always_inline]] inline bool assign_value(Value& output, std::string_view encoding) {
   const unsigned tag = static_cast<std::uint8_t>(encoding[0]);
   const std::string_view body(encoding.data() + 1, encoding.size() - 1);
   // A column often mixes both forms of integers, so no branch tells them apart.
@@ -282,7 +289,9 @@ constexpr std::array<std::uint8_t, 256> fixed_value_sizes = [] {
   } else {
     output = Value();
     new (&output) Value(read_nested_value(encoding, 0));
+    return tag == reference_tag;
   }
+  return false;
 }
 
 }  // namespace
@@ -324,6 +333,11 @@ void append_stored_value(std::string& output, const Value& value) {
     case ValueKind::array:
     case ValueKind::record:
       return append_stored_composite(output, value);
+    case ValueKind::reference: {
+      std::string body;
+      Encoder(body).write_varint(value.get_referenced_size());
+      return append_sized(output, reference_tag, body);
+    }
   }
 }
 
@@ -331,8 +345,9 @@ Value read_stored_value(std::string_view& input) {
   return read_nested_value(input, 0);
 }
 
-void read_stored_fields(std::string_view input, std::span<const StoredField> fields,
+bool read_stored_fields(std::string_view input, std::span<const StoredField> fields,
                         std::span<Value> row) {
+  bool has_reference = false;
   for (const StoredField& field : fields) {
     for (unsigned count = field.skipped_count; count > 0 && !input.empty(); --count) {
       input.remove_prefix(measure_value(input));
@@ -342,13 +357,24 @@ void read_stored_fields(std::string_view input, std::span<const StoredField> fie
       continue;
     }
     const std::size_t size = measure_value(input);
-    assign_value(row[field.column], {input.data(), size});
+    has_reference |= assign_value(row[field.column], {input.data(), size});
     input.remove_prefix(size);
   }
+  return has_reference;
 }
 
 void skip_stored_value(std::string_view& input) {
   consume_value(input);
+}
+
+std::string_view take_stored_value(std::string_view& input) {
+  const char* begin = input.data();
+  consume_value(input);
+  return {begin, input.data()};
+}
+
+bool starts_with_reference(std::string_view input) {
+  return input.front() == static_cast<char>(reference_tag);
 }
 
 }  // namespace quorate::sql

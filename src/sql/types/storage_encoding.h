@@ -17,6 +17,10 @@ void append_stored_value(std::string& output, const Value& value);
 [[nodiscard]] Value read_stored_value(std::string_view& input);
 // Takes constant time.
 void skip_stored_value(std::string_view& input);
+// The same, and returns the value's encoding.
+[[nodiscard]] std::string_view take_stored_value(std::string_view& input);
+// Whether the first value has ValueKind::reference. `input` is not empty.
+[[nodiscard]] bool starts_with_reference(std::string_view input);
 
 struct StoredField {
   std::uint16_t column = 0;
@@ -26,8 +30,9 @@ struct StoredField {
   Value missing_value;
 };
 
-// Assigns some of the consecutive values of `input` to their columns of `row`. Throws DecodeError.
-void read_stored_fields(std::string_view input, std::span<const StoredField> fields,
+// Assigns some of the consecutive values of `input` to their columns of `row`. Returns whether any
+// of those is a reference. Throws DecodeError.
+bool read_stored_fields(std::string_view input, std::span<const StoredField> fields,
                         std::span<Value> row);
 
 }  // namespace quorate::sql

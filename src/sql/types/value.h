@@ -41,6 +41,9 @@ enum class ValueKind : std::uint8_t {
   caseless_string,
   // tsquery: weights and prefix flags do not take part in comparisons.
   search_query,
+  // Stands for a value of a row that has not been read (sql/table/external_values.h). It is only
+  // copied and stored, and no expression receives it.
+  reference,
 };
 
 struct Interval {
@@ -109,6 +112,9 @@ class Value {
   [[nodiscard]] static Value from_interval(Interval value) {
     return from_inline(ValueKind::interval, value);
   }
+  [[nodiscard]] static Value from_reference(std::size_t encoded_size) {
+    return from_inline(ValueKind::reference, encoded_size);
+  }
   // Copies `bytes`. Throws 54000 above max_value_size.
   [[nodiscard]] static Value from_string(std::string_view bytes,
                                          ValueKind kind = ValueKind::string) {
@@ -139,6 +145,7 @@ class Value {
 
   [[nodiscard]] ValueKind get_kind() const { return state_.kind; }
   [[nodiscard]] bool is_null() const { return state_.kind == ValueKind::null; }
+  [[nodiscard]] bool is_reference() const { return state_.kind == ValueKind::reference; }
   // For a boolean or NULL: the test that WHERE applies.
   [[nodiscard]] bool is_true() const { return !is_null() && get_bool(); }
   [[nodiscard]] bool is_inline() const { return state_.inline_size != heap_marker; }
@@ -147,6 +154,7 @@ class Value {
   [[nodiscard]] std::int64_t get_integer() const { return get_inline<std::int64_t>(); }
   [[nodiscard]] double get_double() const { return get_inline<double>(); }
   [[nodiscard]] Interval get_interval() const { return get_inline<Interval>(); }
+  [[nodiscard]] std::size_t get_referenced_size() const { return get_inline<std::size_t>(); }
   // Valid until this Value is moved, assigned or destroyed.
   [[nodiscard]] std::string_view get_string() const {
     if (is_inline()) {

@@ -79,17 +79,21 @@ class DeadlineVerifier {
     transaction_.put(row.get_key(), row.get_value(), deadline);
     std::string entry_key;
     std::string entry_value;
+    for (const ValueReference reference : list_value_references(row.get_value())) {
+      transaction_.put(make_value_key(row.get_key(), reference.field),
+                       ValueSource(row).read_encoding(row.get_key(), reference, entry_value),
+                       deadline);
+    }
     for (const IndexEntryEncoder& encoder : encoders_) {
       if (encoder.has_tokens()) {
-        RowDecoder(decoder_.get_table(), encoder.get_columns())
-            .decode_row(row.get_key(), row.get_value(), row_);
+        RowDecoder(decoder_.get_table(), encoder.get_columns()).decode_row(row, row_);
         encoder.visit_existing_entries(
             entry_key, row_, strip_storage_prefix(row.get_key()), *context_.evaluation,
             [&](EntryKind) { transaction_.put(entry_key, {}, deadline); });
       }
     }
     for (InheritedIndex& index : indexes_) {
-      const EntryKind kind = index.compute_entry(row.get_key(), row.get_value(), entry_key);
+      const EntryKind kind = index.compute_entry(row, entry_key);
       if (kind != EntryKind::absent &&
           transaction_.get(entry_key, entry_value, constraint_read_mode) &&
           entry_value == get_entry_value(kind, strip_storage_prefix(row.get_key()))) {
@@ -112,7 +116,7 @@ class DeadlineVerifier {
     }
     const WallTime start_time = TtlChange{.old_ttl = expiry.duration}.convert_deadline(deadline);
     if (expiry.column) {
-      decoder_.decode_row(row.get_key(), row.get_value(), row_);
+      decoder_.decode_row(row, row_);
       const Value& value = row_[*expiry.column];
       const bool is_early =
           value.is_null() || convert_to_timestamp(start_time) < value.get_integer();

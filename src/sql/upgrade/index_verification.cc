@@ -38,7 +38,7 @@ void remove_stale_entry(Transaction& transaction, InheritedIndex& rows, const In
 // Returns false if the entry belongs to a duplicate of `row`.
 bool add_missing_entry(Transaction& transaction, InheritedIndex& rows, const Cursor& row) {
   std::string entry_key;
-  const EntryKind kind = rows.compute_entry(row.get_key(), row.get_value(), entry_key);
+  const EntryKind kind = rows.compute_entry(row, entry_key);
   if (kind == EntryKind::absent) {
     return true;
   }

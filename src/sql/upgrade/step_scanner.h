@@ -24,7 +24,7 @@ inline constexpr ReadMode step_read_mode{ReadIntent::uncertified, Visibility::la
   const MonotonicTime end_time =
       SystemClock().get_monotonic_time() + std::chrono::milliseconds(100);
   const std::string prefix = make_storage_prefix(index.storage_id);
-  Cursor cursor = context.transaction->scan({std::max(prefix, next_key), get_prefix_end(prefix)},
+  Cursor cursor = context.transaction->scan({std::max(prefix, next_key), prefix + value_key_marker},
                                             ScanDirection::forward, step_read_mode);
   for (std::size_t entry_count = 1; cursor.next(); ++entry_count) {
     if (context.transaction->get_written_byte_count() > max_write_size ||

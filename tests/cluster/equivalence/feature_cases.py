@@ -108,6 +108,17 @@ FEATURES = {
             "<DROP INDEX IF EXISTS items_tags|CREATE INDEX items_tags ON items USING gin (tags)>",
         ],
     ),
+    "external_values": Feature(
+        """ALTER TABLE items ADD body text, ALTER label SET STORAGE EXTERNAL;
+        UPDATE items SET body = repeat(id::text, 2000)""",
+        [
+            "UPDATE items SET body = <repeat('KEY', 2000)|left(body, 9)|NULL> WHERE id = KEY",
+            "UPDATE items SET <amount = amount + 1|id = KEY|label = 'bb'> WHERE id = KEY",
+            "INSERT INTO second.notes SELECT TAG, sum(length(body) + ascii(body)) FROM items",
+            "ALTER TABLE items ALTER <body|label> SET STORAGE <EXTERNAL|EXTENDED|MAIN>",
+            "DELETE FROM items WHERE id = KEY<| RETURNING md5(body)>",
+        ],
+    ),
     "collations": Feature(
         "CREATE INDEX items_label ON items (label)",
         [

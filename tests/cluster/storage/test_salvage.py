@@ -78,9 +78,10 @@ def check_salvaged_rows(cluster, expected_rows, summary):
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("QUORATE_SEED_COUNT", 4))))
-def test_random_damage(cluster, seed):
+@pytest.mark.parametrize("has_external_values", [False, True])
+def test_random_damage(cluster, has_external_values, seed):
     node, generator = cluster.nodes[0], random.Random(seed)
-    flush_statements(cluster, SETUP)
+    flush_statements(cluster, f"SET quorate.force_external_values = {has_external_values}; {SETUP}")
     flush_statements(cluster, CHANGES)
     cluster.start_nodes()
     node.execute_sql("UPDATE parcels SET label = 'only in the log' WHERE id % 11 = 0")
@@ -96,7 +97,8 @@ def test_random_damage(cluster, seed):
 
     assert result.returncode == 0, result.stderr
     missing_ids = check_salvaged_rows(cluster, expected_rows, result.stdout)
-    assert all(each % 11 for each in missing_ids)
+    # An update that is only in the log restores no external value that it has left unchanged.
+    assert has_external_values or all(each % 11 for each in missing_ids)
     [(is_valid,)] = node.execute_sql("SELECT convalidated FROM pg_constraint WHERE contype = 'f'")
     assert not (missing_ids and is_valid)
 

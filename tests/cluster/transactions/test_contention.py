@@ -125,6 +125,7 @@ def test_expired_rows_and_index_entries_vanish_on_every_node(shared_cluster: Clu
 def test_increment_of_a_row_that_grew_past_an_entry_conflicts(shared_cluster: Cluster) -> None:
     node, other_node = shared_cluster.nodes[:2]
     node.execute_sql("CREATE TABLE growing (id int PRIMARY KEY, n int, body text)")
+    node.execute_sql("ALTER TABLE growing ALTER body SET STORAGE MAIN")
     node.execute_sql("INSERT INTO growing VALUES (1, 0, '')")
     with node.open_connection(autocommit=False, options=REPLAY_OPTIONS) as connection:
         connection.execute("UPDATE growing SET n = n + 1 WHERE id = 1")

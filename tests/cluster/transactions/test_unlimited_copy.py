@@ -102,7 +102,8 @@ def test_rows_appear_at_the_commit(cluster, first_statement):
         (ROW_COUNT, 2000 * (ROW_COUNT - 1) + 1)
     ]
     assert node.execute_sql("TABLE before_commit") == []
-    assert 0 < count_stored_keys(cluster) - 2 * ROW_COUNT < 100
+    # Each row has an index entry, and all but one an external value.
+    assert 0 < count_stored_keys(cluster) - (3 * ROW_COUNT - 1) < 100
 
 
 def test_duplicate_of_an_earlier_batch_undoes_the_load(cluster):

@@ -17,6 +17,9 @@ class ModelTest : public StoreFixture {
       options.allows_format_v2 = [](const StorageState& state) {
         return state.position.sequence_number.value > 30;
       };
+      options.key_prefix_rule.get_table_prefix_size = [](std::string_view key) -> std::size_t {
+        return key.starts_with("w\xFF") ? 2 : 1;
+      };
       create_store(seed);
       for (int count = 0; count < 300 && !HasFailure(); ++count) {
         has_faults&& random.draw_percent(8) ? run_fault() : run_operation();
@@ -47,6 +50,32 @@ class ModelTest : public StoreFixture {
     }
     return key;
   }
+  static std::string make_value_key(std::string_view row_key) {
+    return std::string("w\xFF").append(row_key.substr(1));
+  }
+  // Each has an external value, which an update rewrites only with a new deadline.
+  void change_wide_rows(Rows& changes) {
+    for (auto count = random.draw_below(20); count > 0; --count) {
+      const std::string key = fmt::format("w{:03}", random.draw_below(200));
+      const auto old_row = model.rows.find(key);
+      if (changes.contains(key)) {
+        continue;
+      }
+      if (old_row != model.rows.end() && random.draw_percent(60)) {
+        changes[key] = {.value = "updated",
+                        .version = make_version(old_row->second.version.expiry)};
+      } else if (random.draw_percent(20)) {
+        changes[key] = changes[make_value_key(key)] = {};
+      } else {
+        const RowVersion version = make_version(
+            random.draw_percent(70) ? model.state.timestamp + Duration(random.draw_below(30))
+                                    : no_expiry);
+        changes[key] = {.value = "new", .version = version};
+        changes[make_value_key(key)] = {.value = std::string(random.draw_below(3000), 'v'),
+                                        .version = version};
+      }
+    }
+  }
   absl::Status flush_random_rows() {
     Rows changes;
     const std::uint64_t removal_percent = random.draw_percent(10) ? 95 : 15;
@@ -65,9 +94,11 @@ class ModelTest : public StoreFixture {
     const auto [begin, end] =
         std::pair<std::string, std::string>(std::minmax({make_key(), make_key()}));
     const std::string prefix_end = begin + "\xFF\xFF";
-    return !random.draw_percent(15) || begin == end
-               ? flush_rows(changes)
-               : flush_rows(changes, KeyRange{begin, random.draw_percent(80) ? prefix_end : end});
+    if (random.draw_percent(15) && begin != end) {
+      return flush_rows(changes, KeyRange{begin, random.draw_percent(80) ? prefix_end : end});
+    }
+    change_wide_rows(changes);
+    return flush_rows(changes);
   }
   absl::Status complete_random_step() {
     MergeStep* step = random.draw_element(steps_);
@@ -148,6 +179,12 @@ class ModelTest : public StoreFixture {
   void compare_snapshot(const Snapshot& snapshot, const Model& expected) {
     ASSERT_EQ(snapshot.get_sequence_number(), expected.state.position.sequence_number);
     ASSERT_TRUE(scan_rows(snapshot).value() == expected.list_live_rows());
+    const RowList wide_rows = scan_rows(snapshot, {"w", "w\xFF"}).value();
+    const RowList values = scan_rows(snapshot, {"w\xFF", "x"}).value();
+    ASSERT_TRUE(std::ranges::equal(wide_rows, values, [](const auto& row, const auto& value) {
+      return make_value_key(row.first) == value.first &&
+             row.second.version.expiry == value.second.version.expiry;
+    }));
     for (int count = 0; count < 60; ++count) {
       const std::string key = make_key();
       ModelRow row;

@@ -77,6 +77,7 @@ struct Settings {
   RequestCompilation request_compilation = RequestCompilation::on;
   // session_replication_role.
   bool is_replica = false;
+  bool forces_external_values = false;
   bool allows_row_security = true;
   bool sends_notices = true;
   bool sends_warnings = true;

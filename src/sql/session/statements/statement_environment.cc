@@ -77,6 +77,7 @@ void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings
     client_channel->text_encoding = evaluation_.settings.client_encoding;
   }
   context_.is_replica = settings_->is_replica;
+  context_.forces_external_values = settings_->forces_external_values;
   context_.allows_row_security = settings_->allows_row_security;
   if (!context_.has_replaced_role()) {
     context_.role_oid = settings_->get_current_role_oid();
