@@ -25,3 +25,12 @@ What these tests cannot see is state that an operator carries from one row to th
 A range belongs to no row, because a cursor records it late and a hash table may keep what it read. An event of a trigger or a
 foreign key carries its row to the end of the statement. A cascade cancels the batch, since its statement triggers see all rows at once.
 The change feed's description of a table belongs to no row either, or it would be dropped with the first one.
+
+## The position in the queues
+
+The first version queued at the back. At 25,000 writes a second it was enough: the scans' p99 was 27 ms, and the backlogs' 115 ms. At 60,000, two of four runs
+became unstable, with a p99 of 148 and 602 ms for scans and 5 s for backlogs. The busiest parcel is locked nearly all the time there. A batch waited for its whole queue, stopped
+the queues of 2,600 other rows meanwhile, and so lengthened the next batch's wait. After its timeout it then ran up to eight times without its turn, on the one replay thread.
+
+A batch now follows only the current holders, unless another batch is queued, so that a series of them starves nobody. After its timeout it does not run at all: its
+origin waits for the holder, and takes no turn of its own.

@@ -288,16 +288,36 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
 
 LockId LockService::request_turn(LockRequest request, Task begin_turn) {
   const LockId id = request.id = {request.id.client, ++last_turn_number_};
-  if (request.intervals.size() > 1 &&
-      table_.get_queues().get_encoded_size() > max_lock_table_size / 2) {
-    begin_turn();
-    return id;
+  if (request.intervals.size() > 1) {
+    const LockQueues& queues = table_.get_queues();
+    if (queues.get_encoded_size() > max_lock_table_size / 2) {
+      begin_turn();
+      return id;
+    }
+    // Behind the longest of its queues, it would stop all the others for as long. But a series of
+    // overlapping turns at the front would starve the waiting requests.
+    std::erase_if(wide_turn_ids_, [&](LockId other) { return queues.find_lock(other) == nullptr; });
+    request.kind = wide_turn_ids_.empty() ? LockKind::write : LockKind::shared_retry;
+    wide_turn_ids_.push_back(id);
   }
   request.owner_number = id.client == 0 ? id.number : request.owner_number;
   request.lifetime = turn_lifetime;
   turn_callbacks_.emplace(id, std::move(begin_turn));
   table_.acquire_lock(std::move(request), /*may_wait=*/true);
   return id;
+}
+
+std::string LockService::find_turn_blocker(LockId id) const {
+  const LockQueues& queues = table_.get_queues();
+  const QueuedLock* turn = queues.find_lock(id);
+  for (std::size_t index = 0; turn != nullptr && index < turn->request.intervals.size(); ++index) {
+    const LockRequest& request = turn->request;
+    if (queues.is_blocked({request.intervals[index].begin, {}}, request.get_mode(index),
+                          request.get_owner(), front_rank)) {
+      return request.intervals[index].begin;
+    }
+  }
+  return {};
 }
 
 void LockService::handle_turn_events(std::vector<LockEvent>& events) {

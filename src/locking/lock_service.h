@@ -81,12 +81,14 @@ class LockService {
                                       std::string_view read_set, std::string_view mutations,
                                       const KeyIntervalSet& spans, WallTime expiry_clock);
 
-  // A turn for commits that the sequencer itself runs, which is in no report. `request` has a kind
-  // that expires, modes, intervals and, optionally, an owner. With LockKind::write, it precedes
-  // every waiting request. take_effects() invokes `begin_turn` after the grant. The turn expires
-  // unless end_turn() follows soon. One with several keys begins without a lock if the table is
-  // half full.
+  // A turn for commits that the sequencer itself runs, which is in no report. `request` has
+  // LockKind::write, modes, single keys and, optionally, an owner. It follows the current holders,
+  // and precedes every waiting request. take_effects() invokes `begin_turn` after the grant. The
+  // turn expires unless end_turn() follows soon. One with several keys queues at the back if there
+  // is another such turn, and begins without a lock if the table is half full.
   [[nodiscard]] LockId request_turn(LockRequest request, Task begin_turn);
+  // A key of the turn that another owner holds, or an empty one.
+  [[nodiscard]] std::string find_turn_blocker(LockId id) const;
   void end_turn(LockId id) { table_.remove_lock(id, LockState::released); }
 
   [[nodiscard]] bool has_effects() const { return is_listing_due_ || table_.has_events(); }
@@ -125,6 +127,8 @@ class LockService {
 
   // The callbacks of the turns that wait.
   std::map<LockId, Task> turn_callbacks_;
+  // Those with several keys. May name turns that have ended.
+  std::vector<LockId> wide_turn_ids_;
   std::uint64_t last_turn_number_ = min_sequencer_turn_number;
 
   MemberNames members_;

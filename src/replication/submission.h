@@ -133,6 +133,7 @@ class OrderingService {
   virtual void decline(SubmissionId id) = 0;
   // See LockService. `begin_turn` may run on any thread or never, and must not call the service.
   [[nodiscard]] virtual LockId request_turn(LockRequest request, Task begin_turn) = 0;
+  [[nodiscard]] virtual std::string find_turn_blocker(LockId id) const = 0;
   virtual void end_turn(LockId id) = 0;
 };
 

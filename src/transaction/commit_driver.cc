@@ -154,7 +154,8 @@ class CommitDriver {
     if (action.key.empty()) {
       locks_.wait_for_grants();
     } else {
-      locks_.get_implicit_locks().wait_for_write_lock(action.key, staging_.has_value());
+      locks_.get_implicit_locks().wait_for_write_lock(action.key, staging_.has_value(),
+                                                      action.may_take_turn);
     }
     // Any number of commits may have waited for one lock.
     if (staging_ && had_permit) {

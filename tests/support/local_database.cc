@@ -67,6 +67,10 @@ class LocalSequencer final : public OrderingService {
     apply_lock_effects();
     return id;
   }
+  [[nodiscard]] std::string find_turn_blocker(LockId id) const override {
+    const std::scoped_lock lock(mutex_);
+    return locks_.find_turn_blocker(id);
+  }
   void end_turn(LockId id) override {
     const std::scoped_lock lock(mutex_);
     locks_.end_turn(id);

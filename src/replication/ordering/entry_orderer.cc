@@ -408,6 +408,11 @@ LockId EntryOrderer::request_turn(LockRequest request, Task begin_turn) {
   return id;
 }
 
+std::string EntryOrderer::find_turn_blocker(LockId id) const {
+  const std::scoped_lock lock(mutex_);
+  return locks_.find_turn_blocker(id);
+}
+
 void EntryOrderer::end_turn(LockId id) {
   const std::scoped_lock lock(mutex_);
   if (is_active_) {

@@ -73,6 +73,7 @@ class EntryOrderer final : public OrderingService {
   void reject_request(SubmissionId id, const Verdict& verdict) override;
   void decline(SubmissionId id) override;
   [[nodiscard]] LockId request_turn(LockRequest request, Task begin_turn) override;
+  [[nodiscard]] std::string find_turn_blocker(LockId id) const override;
   void end_turn(LockId id) override;
 
  private:

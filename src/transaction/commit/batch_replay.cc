@@ -107,7 +107,7 @@ ReceivedBatch::ReceivedBatch(const ReplayRequest& request)
 }
 
 LockRequest ReceivedBatch::make_turn_request() const {
-  LockRequest turn{.kind = LockKind::shared_retry, .mode = LockMode::share_row_exclusive};
+  LockRequest turn{.kind = LockKind::write, .mode = LockMode::share_row_exclusive};
   visit_elements(Decoder(std::string_view(request_.retained.mutations)), rows_.mutation_groups,
                  read_mutation, [&](const Mutation& mutation, std::string_view, BatchRowId group) {
                    if (group == no_batch_row || mutation.kind == MutationKind::log_record) {

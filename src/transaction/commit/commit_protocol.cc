@@ -93,7 +93,7 @@ void CommitProtocol::handle_outcome(Outcome outcome) {
     return;
   }
   if (outcome.kind == OutcomeKind::locked) {
-    awaited_lock_ = {std::move(outcome.verdict.conflicting_key)};
+    awaited_lock_ = {std::move(outcome.verdict.conflicting_key), phase_ != Phase::replaying_rows};
     outcome.kind = OutcomeKind::snapshot_too_old;
   }
   if (phase_ == Phase::staging || phase_ == Phase::submitting || phase_ == Phase::replaying ||

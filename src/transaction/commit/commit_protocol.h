@@ -58,6 +58,8 @@ class CommitProtocol {
   // ignored.
   struct AwaitLock {
     std::string key;
+    // False for a batch, which takes its turn on the sequencer.
+    bool may_take_turn = true;
   };
   struct Finish {
     // Never snapshot_too_old. The sequence number of a conflict is that of the commit's latest

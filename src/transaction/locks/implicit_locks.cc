@@ -194,11 +194,11 @@ void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration 
 
 // Usually the holder changes the key, and this transaction has lost anyway. So the first wait takes
 // no turn in the queue, which would cost everybody behind it a round trip.
-void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged) {
+void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged, bool may_take_turn) {
   const WriteBuffer& writes = transaction_.writes;
   was_blocked_ = true;
   write_turn_.reset();
-  const bool is_probe = requester_.get_session().blocked_commit_count_++ == 0;
+  const bool is_probe = !may_take_turn || requester_.get_session().blocked_commit_count_++ == 0;
   const auto unless_probe = [is_probe](const auto& list_intervals) {
     return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
   };

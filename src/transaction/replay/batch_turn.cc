@@ -27,12 +27,13 @@ BatchTurn::BatchTurn(OrderingService& service, LockRequest request, std::string_
   attach_lock_claim(lock_claim_, claim);
 }
 
-void BatchTurn::wait_for_grant(MonotonicTime deadline) {
+std::optional<Verdict> BatchTurn::wait_for_grant(MonotonicTime deadline) {
   const Duration timeout = std::clamp<Duration>(deadline - SystemClock().get_monotonic_time(),
                                                 Duration::zero(), max_wait);
-  if (!grant_->is_signaled() && !grant_->wait_for(timeout)) {
-    service_.end_turn(id_);
+  if (grant_->is_signaled() || grant_->wait_for(timeout)) {
+    return std::nullopt;
   }
+  return Verdict{VerdictKind::locked, service_.find_turn_blocker(id_)};
 }
 
 }  // namespace quorate

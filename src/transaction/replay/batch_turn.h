@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,9 +22,9 @@ class BatchTurn {
   BatchTurn& operator=(const BatchTurn&) = delete;
   ~BatchTurn() { service_.end_turn(id_); }
 
-  // Suspends the fiber. Leaves the queues if the turn has not begun by `deadline`, or within a
-  // limit of its own.
-  void wait_for_grant(MonotonicTime deadline);
+  // Suspends the fiber. Returns the verdict for the origin if the turn has not begun by `deadline`,
+  // or within a limit of its own.
+  [[nodiscard]] std::optional<Verdict> wait_for_grant(MonotonicTime deadline);
   // Replaces `lock_claim`, so that the commit passes the turn and ends it.
   [[nodiscard]] std::string_view get_lock_claim() const { return lock_claim_; }
 

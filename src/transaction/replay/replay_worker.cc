@@ -17,6 +17,8 @@ namespace {
 
 // An execution loses only to a write-set that is ordered while it runs.
 constexpr int max_execution_count = 8;
+// A batch that loses despite its turn has many rows to run each time.
+constexpr int max_batch_execution_count = 3;
 // Each has a fiber and the executor's state.
 constexpr std::size_t max_running_count = 128;
 // The queue holds at most 16,384 requests and 64 MiB.
@@ -177,10 +179,14 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
   std::optional<BatchTurn> turn;
   if (!replay.request.batch_rows.empty()) {
     turn.emplace(service, batch.emplace(replay.request).make_turn_request(),
-                 replay.request.lock_claim)
-        .wait_for_grant(replay.deadline);
+                 replay.request.lock_claim);
+    if (const std::optional<Verdict> verdict = turn->wait_for_grant(replay.deadline)) {
+      service.reject_request(replay.forwarded.id, *verdict);
+      return true;
+    }
   }
-  for (int execution_count = 0; execution_count < max_execution_count;) {
+  for (int execution_count = 0;
+       execution_count < (batch ? max_batch_execution_count : max_execution_count);) {
     ReplayExecutor* executor = executor_;
     if (executor == nullptr || SystemClock().get_monotonic_time() >= replay.deadline) {
       return false;

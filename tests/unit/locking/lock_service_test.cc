@@ -118,6 +118,30 @@ TEST_F(LockServiceTest, LockEndsOnceItsWaitersHaveUsedItsBudget) {
   EXPECT_EQ(waiter->state, LockState::granted);
 }
 
+TEST_F(LockServiceTest, OnlyOneWideTurnPrecedesTheWaitingRequests) {
+  const Ticket holder = acquire_keys(east, "b");
+  const Ticket waiter = acquire_keys(west, "b");
+  std::string begun_turns;
+  const auto request_turn = [&](char name) {
+    return service->request_turn(
+        {.kind = LockKind::write,
+         .intervals = {KeyInterval::from_keys("a", "a"), KeyInterval::from_keys("b", "b")}},
+        [&begun_turns, name] { begun_turns += name; });
+  };
+  const LockId first = request_turn('1');
+  std::ignore = request_turn('2');
+  EXPECT_EQ(service->find_turn_blocker(first), "b");
+  EXPECT_EQ(check_write({.key = "a"}), VerdictKind::commit);
+  east.release_lock(holder->number);
+  order_commands();
+  EXPECT_EQ(begun_turns, "1");
+  EXPECT_EQ(check_write({.key = "a"}), VerdictKind::locked);
+  service->end_turn(first);
+  apply_effects();
+  EXPECT_EQ(waiter->state, LockState::granted);
+  EXPECT_EQ(begun_turns, "1");
+}
+
 TEST_F(LockServiceTest, ShortHolderKeepsItsLockBeyondItsBudget) {
   const Ticket holder = acquire_keys(
       east, "a", {{.kind = LockKind::shared_retry, .lifetime = 60s, .wait_budget = 1ms}});

@@ -29,6 +29,7 @@ class TailOverlayTest : public testing::Test, public OrderingService {
     return std::nullopt;
   }
   LockId request_turn(LockRequest, Task) override { return {}; }
+  [[nodiscard]] std::string find_turn_blocker(LockId) const override { return {}; }
   void end_turn(LockId) override {}
 
   void order_put(std::string_view key, std::string_view value) {
