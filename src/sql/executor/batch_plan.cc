@@ -34,7 +34,10 @@ class BatchPlanner {
   explicit BatchPlanner(const ModifyNode& modify) : modify_(modify) {}
 
   std::optional<BatchPlan> plan_batch(const PlanBody& body) {
-    add_node(*body.root);
+    // A batch is never a final run, which alone rechecks a row and its source.
+    PlanNode root{.details = modify_};
+    std::get<ModifyNode>(root.details).recheck.clear();
+    add_node(root);
     for (const ExpressionPtr& output : body.outputs) {
       add_expression(*output);
     }

@@ -18,7 +18,7 @@ SCHEMA = f"""
     CREATE TABLE branches (id int PRIMARY KEY, total bigint);
     INSERT INTO branches SELECT i, 0 FROM generate_series(0, 499) i;
     CREATE TABLE accounts (
-      id int PRIMARY KEY, amount bigint, version int DEFAULT 0, branch int REFERENCES branches);
+      id int PRIMARY KEY, amount bigint, version int, branch int REFERENCES branches, note text);
     CREATE INDEX ON accounts (amount);
     INSERT INTO accounts SELECT i, i, 0, i % 500 FROM generate_series(1, {ACCOUNT_COUNT}) i;
     CREATE TABLE events (id int, account int, PRIMARY KEY (account, id));
@@ -28,6 +28,7 @@ SCHEMA = f"""
     CREATE FUNCTION prepare_update() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
       IF NEW.amount % 11 = 0 THEN RETURN NULL; END IF;
       NEW.version = OLD.version + 1;
+      IF NEW.amount % 8 = 1 THEN NEW.note = repeat(NEW.amount::text, NEW.amount::int % 900); END IF;
       IF NEW.amount % 13 = 0 THEN
         UPDATE branches SET total = total + NEW.amount WHERE id = NEW.branch;
       END IF;
@@ -178,7 +179,8 @@ def read_feed(connection, slot_name):
         if line.startswith("BEGIN"):
             changes = []
         elif line.startswith("table "):
-            changes.append(line)
+            # Whether an unchanged note is shown depends on how the server has stored it.
+            changes.append(line.partition(" note[text]")[0])
         elif marker := re.search(r"markers: INSERT: id\[integer\]:(\d+)", "\n".join(changes)):
             assert int(marker[1]) not in transactions, f"marker {marker[1]} has committed twice"
             transactions[int(marker[1])] = summarize_changes(changes)

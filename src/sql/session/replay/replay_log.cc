@@ -100,10 +100,12 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   entries_.push_back(std::move(entry));
 }
 
-// The client of a block receives each result before the commit.
+// The client of a block receives each result before the commit, and a final run reads ahead of the
+// row that it changes.
 void ReplayLog::record_batch(Execution& execution) {
   const StatementContext& context = environment_.get_context();
   if (running_entry_ == nullptr || context.is_in_block || !execution.is_batch() ||
+      context.transaction->get_statement_run() == StatementRun::final ||
       context.transaction->get_cluster_version() < ClusterVersion::v6) {
     return;
   }
