@@ -50,6 +50,16 @@ A changed primary key looks like a deletion. The first build skipped such a row,
 | Run again after every deletion | Queues that delete their jobs would repeat all the time |
 | Run again if the deleting commit has also added a row to the table | Chosen. `MovedRows` reads that from the log |
 
+## Generated keys
+
+| How to recognize one | Verdict |
+|---|---|
+| The value equals one that `nextval` has returned | Small integers collide, so a client's key 5 would stop being a mutex |
+| The column's expression is the call, and no trigger has replaced the value | Chosen. It misses a key that the client fetches first |
+
+Such keys are validated at the commit, like row identifiers. An entry with a NULL in a unique index contains its row's key, and was the last lock that the tests found.
+The first insert into each table still waits for the table's lock. Without that wait, every schema change would give 40001 to the blocks that start within a round trip of it.
+
 ## What stayed
 
 `DeferredWriteLocks` serves transactions that cannot restart with write locks: a later statement of an implicit transaction, a replayed block, and a block after a
