@@ -151,7 +151,7 @@ def test_archive_once_fails_while_a_node_is_down(create_cluster, tmp_path):
     stopped_node.stop_process()
 
     def write_until_evicted():
-        node.execute_sql("UPDATE t SET body = reverse(body)")
+        node.execute_sql("UPDATE t SET body = body || 'x'")
         return all(
             member.get_status()["first_retained_sequence_number"] > archived_number[0][0] + 10
             for member in (node, other_node)

@@ -48,7 +48,8 @@ def start_small_cluster(mount_disk, create_cluster):
 
 def write_blob(connection, key):
     upsert = "INSERT INTO blobs VALUES (%s, %b) ON CONFLICT (id) DO UPDATE SET body = excluded.body"
-    connection.execute(upsert, [key, BODY])
+    # An unchanged value would not be written again.
+    connection.execute(upsert, [key, os.urandom(8) + BODY[8:]])
 
 
 def try_write_blob(connection, key):
