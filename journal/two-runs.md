@@ -19,7 +19,7 @@ A run could hold some locks, owe others and inherit a third set, with limits of 
 
 - **The speculative run** is as if the whole statement had happened at its grant, so it validates every read. That replaces the tracking of
   earlier holders. It never waits while it owes keys, and `record_effect` abandons it before an irreversible effect.
-- **The final run** moves the transaction's snapshot after each grant. Scans keep their view, so `has_newer_version` compares two snapshots.
+- **The final run** moves the transaction's snapshot after each grant. Scans keep their view, so `find_concurrent_change` compares two snapshots.
   The optimizer lists the conditions and projections that a new version can change. Those on the primary key are left out, so a point update has none.
 - **New keys and parents** are locked at the end of their own plan, with one request. A changed key then gives 23505, and the
   foreign key is checked again under its lock. No nested statement requests an outer plan's keys, so no handler can release them or catch their timeout.
@@ -48,7 +48,11 @@ A changed primary key looks like a deletion. The first build skipped such a row,
 | Follow a unique secondary key | Misses tables without one |
 | Store a pointer from the old key | Exact, but a new kind of stored key |
 | Run again after every deletion | Queues that delete their jobs would repeat all the time |
-| Run again if the deleting commit has also added a row to the table | Chosen. `MovedRows` reads that from the log |
+| Run again if the deleting commit has also added a row to the table | Built first. It missed shifted and swapped keys, and repeated a queue that replaces its jobs |
+| A log record for each statement that changes keys | Chosen. `MovedRows` searches the log since the view for a skipped row, and only the last writer's commit for one that still matches |
+
+Independent testing (a model) found a lost row in the first build: `UPDATE t SET id = id + 1` gave a concurrently deleted key to another row, and then took
+the scan's old row at that key for its own write. The comparison now ignores the writes that follow the view.
 
 ## Generated keys
 

@@ -1,73 +1,79 @@
 #include "transaction/moved_rows.h"
 
 #include <algorithm>
-#include <functional>
 #include <optional>
 
-#include "transaction/interruptible_wait.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
+#include "transaction/workspace/log_record.h"
 
 namespace quorate {
 namespace {
 
-constexpr std::size_t max_key_count = 65'536;
+bool are_moves_logged(const Transaction& transaction) {
+  return transaction.get_cluster_version() >= ClusterVersion::v6;
+}
 
 }  // namespace
 
-bool MovedRows::is_table_key(std::string_view key) const {
-  return std::ranges::any_of(prefixes_,
-                             [key](const std::string& prefix) { return key.starts_with(prefix); });
+void MovedRows::record_move(Transaction& transaction, std::string_view prefix) {
+  if (are_moves_logged(transaction)) {
+    transaction.append_log_record(LogRecordKind::key_change, prefix);
+  }
 }
 
-void MovedRows::add_commits(const OrderedTail& tail, const Snapshot& original) {
-  for (const OrderedCommit& commit : tail.commits) {
-    std::vector<std::size_t> removed_hashes;
-    std::vector<std::string_view> put_keys;
-    for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
-      if (mutation.kind == MutationKind::remove && is_table_key(mutation.key)) {
-        removed_hashes.push_back(std::hash<std::string_view>()(mutation.key));
-      } else if (mutation.kind == MutationKind::put && is_table_key(mutation.key)) {
-        put_keys.push_back(mutation.key);
-      }
+bool MovedRows::has_move(const Transaction::State& state, SequenceNumber after,
+                         SequenceNumber last) const {
+  bool is_found = false;
+  while (!is_found && after < last) {
+    std::optional<OrderedTail> tail;
+    run_on_reader_thread([&] { tail = state.services.channel->read_applied_commits(after, last); });
+    if (!tail || tail->last_sequence_number <= after) {
+      return true;
     }
-    if (!removed_hashes.empty() && std::ranges::any_of(put_keys, [&](std::string_view key) {
-          return !read_row(original, key, nullptr).is_present();
-        })) {
-      key_hashes_.insert(removed_hashes.begin(), removed_hashes.end());
+    const auto is_examined = [&](const OrderedCommit& commit) {
+      return commit.sequence_number > after && commit.sequence_number <= last;
+    };
+    for (const OrderedCommit& commit : tail->commits) {
+      visit_log_records(is_examined(commit) ? commit.mutations.get_view() : std::string_view(),
+                        [&](const Mutation& record) {
+                          is_found |=
+                              decode<LogRecordKey>(record.key).kind == LogRecordKind::key_change &&
+                              std::ranges::count(prefixes_, record.value) > 0;
+                        });
     }
+    // A staged commit lists only the kinds of its records.
+    for (std::size_t index = 0; index < tail->staged_entries.size(); ++index) {
+      is_found |= is_examined(tail->staged_entries[index]) &&
+                  (tail->staged_commits[index].log_record_kinds &
+                   get_kind_bit(LogRecordKind::key_change)) != 0;
+    }
+    after = tail->last_sequence_number;
+    throw_if_interrupted(state.client);
   }
-  // The log has only the spans of a staged commit.
-  for (const StagedMutations& staged : tail.staged_commits) {
-    for (const StagedMutations::Block& block : staged.blocks) {
-      is_incomplete_ |= std::ranges::any_of(prefixes_, [&](const std::string& prefix) {
-        return block.first_key < get_prefix_end(prefix) && block.last_key >= prefix;
-      });
-    }
-  }
-  is_incomplete_ |= key_hashes_.size() > max_key_count;
+  return is_found;
 }
 
-bool MovedRows::may_contain(Transaction& transaction, std::string_view key) {
+bool MovedRows::has_move_since_view(Transaction& transaction) {
   if (prefixes_.empty()) {
     return false;
   }
   const Transaction::State& state = *transaction.state_;
-  const Snapshot& original = *state.get_visible_snapshot(Visibility::statement_start);
-  const SequenceNumber last = state.snapshot->get_sequence_number();
-  sequence_number_ = std::max(sequence_number_, original.get_sequence_number());
-  while (!is_incomplete_ && sequence_number_ < last) {
-    std::optional<OrderedTail> tail;
-    run_on_reader_thread(
-        [&] { tail = state.services.channel->read_applied_commits(sequence_number_, last); });
-    is_incomplete_ = !tail || tail->last_sequence_number <= sequence_number_;
-    if (!is_incomplete_) {
-      add_commits(*tail, original);
-      sequence_number_ = tail->last_sequence_number;
-    }
-    throw_if_interrupted(state.client);
+  const SequenceNumber after =
+      std::max(examined_sequence_number_,
+               state.get_visible_snapshot(Visibility::statement_start)->get_sequence_number());
+  examined_sequence_number_ = state.snapshot->get_sequence_number();
+  return !are_moves_logged(transaction) || has_move(state, after, examined_sequence_number_);
+}
+
+bool MovedRows::has_move_in_last_write(Transaction& transaction, std::string_view key) {
+  if (prefixes_.empty()) {
+    return false;
   }
-  return is_incomplete_ || key_hashes_.contains(std::hash<std::string_view>()(key));
+  const Transaction::State& state = *transaction.state_;
+  const SequenceNumber write = read_row(*state.snapshot, key, nullptr).sequence_number;
+  return std::exchange(examined_write_, write) != write && write > examined_sequence_number_ &&
+         has_move(state, write - 1, write);
 }
 
 }  // namespace quorate

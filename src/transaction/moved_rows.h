@@ -1,41 +1,41 @@
 #pragma once
 
-#include <cstddef>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
-
-#include <absl/container/flat_hash_set.h>
 
 #include "common/identifiers.h"
 #include "transaction/transaction.h"
 
 namespace quorate {
 
-struct OrderedTail;
-
-// The storage shows a change of a row's key as a deletion. This finds, in the log, the deleted rows
-// of one table that may have received another key instead. Not thread-safe.
+// The storage identifies a row by its key, so a change of that key looks like a deletion, or like
+// an update if another row takes its place. The commit therefore reports it in a log record, which
+// this class finds for one table. Not thread-safe.
 class MovedRows {
  public:
+  // Call when `transaction` changes the key of a row that starts with `prefix`.
+  static void record_move(Transaction& transaction, std::string_view prefix);
+
   // Each of the table's rows starts with one of `prefixes`. Every call must happen in one view.
   explicit MovedRows(std::vector<std::string> prefixes) : prefixes_(std::move(prefixes)) {}
 
-  // False if no commit between the view's snapshot and the transaction's has both removed `key` and
-  // added a row to the table. Reads the log once.
-  [[nodiscard]] bool may_contain(Transaction& transaction, std::string_view key);
+  // False if no commit between the view's snapshot and the transaction's has changed a key of the
+  // table. Reads that part of the log once.
+  [[nodiscard]] bool has_move_since_view(Transaction& transaction);
+  // The same for the one commit that has written `key` in the transaction's snapshot.
+  [[nodiscard]] bool has_move_in_last_write(Transaction& transaction, std::string_view key);
 
  private:
-  [[nodiscard]] bool is_table_key(std::string_view key) const;
-  void add_commits(const OrderedTail& tail, const Snapshot& original);
+  // Also true if the log lacks one of these entries.
+  [[nodiscard]] bool has_move(const Transaction::State& state, SequenceNumber after,
+                              SequenceNumber last) const;
 
   std::vector<std::string> prefixes_;
-  // The last entry that has been examined.
-  SequenceNumber sequence_number_;
-  absl::flat_hash_set<std::size_t> key_hashes_;
-  // Any row may have moved.
-  bool is_incomplete_ = false;
+  // The last entry that each of the two methods has examined.
+  SequenceNumber examined_sequence_number_;
+  SequenceNumber examined_write_;
 };
 
 }  // namespace quorate

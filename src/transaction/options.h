@@ -99,6 +99,8 @@ enum class ReadScope : std::uint8_t {
   all,
 };
 
+enum class ConcurrentChange : std::uint8_t { none, update, deletion };
+
 // How one run of an outermost statement protects what it writes. See journal/two-runs.md.
 enum class StatementRun : std::uint8_t {
   // The commit certifies it. This is the only kind above READ COMMITTED.

@@ -96,7 +96,7 @@ RetryState Transaction::State::get_retry_state(RetryReason reason) const {
   RetryState state = outermost.controller_->get_retry_state(reason);
   state.statement_effects |= outermost.effects_;
   state.is_read_committed = is_read_committed();
-  state.is_final_run = is_locking_run() && state.statement_retry_count > 0;
+  state.is_final_run &= is_locking_run();
   state.can_refresh_snapshot =
       is_read_committed() || std::ranges::all_of(views, [this](const ReadView* view) {
         return view->earlier_snapshot_ || is_view_in_frame(*view);

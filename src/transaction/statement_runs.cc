@@ -179,8 +179,9 @@ void Transaction::refresh_for_final_run() {
   if (!state.locks.has_statement_barrier()) {
     wait_for_barrier();
   }
-  const bool is_refreshed = state.refresh_snapshot();
-  QUORATE_ASSERT(is_refreshed, "a cursor without a view precedes a final run");
+  if (!state.refresh_snapshot()) {
+    throw ConflictError({}, {}, get_snapshot_sequence_number());
+  }
 }
 
 void Transaction::State::advance_snapshot() try {
@@ -212,10 +213,19 @@ bool Transaction::refresh_within_statement(bool has_slept, bool replaces_catalog
   return true;
 }
 
-bool Transaction::has_newer_version(std::string_view key) const {
-  const Snapshot& earlier = *state_->get_visible_snapshot(Visibility::statement_start);
-  return &earlier != state_->snapshot.get() && !has_written_key(key) &&
-         read_row(earlier, key, nullptr) != read_row(*state_->snapshot, key, nullptr);
+ConcurrentChange Transaction::find_concurrent_change(std::string_view key) const {
+  const State& state = *state_;
+  const Snapshot& earlier = *state.get_visible_snapshot(Visibility::statement_start);
+  if (&earlier == state.snapshot.get() ||
+      state.writes.find(key, state.get_visible_position(Visibility::statement_start)) != nullptr) {
+    return ConcurrentChange::none;
+  }
+  const RowVersion version = read_row(*state.snapshot, key, nullptr);
+  if (!version.is_present()) {
+    return ConcurrentChange::deletion;
+  }
+  return version == read_row(earlier, key, nullptr) ? ConcurrentChange::none
+                                                    : ConcurrentChange::update;
 }
 
 bool Transaction::has_stale_reads() {

@@ -268,9 +268,9 @@ class Transaction {
   // has waited, to this node's latest snapshot. Existing views keep theirs. Returns false if the
   // snapshot stays. With `replaces_catalog`, the caller then uses the new snapshot's catalog.
   [[nodiscard]] bool refresh_within_statement(bool has_slept, bool replaces_catalog);
-  // Whether another transaction has changed the row `key` since the innermost view's snapshot, and
-  // before the transaction's.
-  [[nodiscard]] bool has_newer_version(std::string_view key) const;
+  // How another transaction has changed the row that the innermost view shows at `key`, as of the
+  // transaction's snapshot. Ignores the transaction's own writes after the view.
+  [[nodiscard]] ConcurrentChange find_concurrent_change(std::string_view key) const;
   // Whether this node's latest snapshot has changed a read that is still to be validated.
   [[nodiscard]] bool has_stale_reads();
   // Above READ COMMITTED: whether a query has followed a grant that the snapshot precedes. Its

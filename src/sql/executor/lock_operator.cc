@@ -115,17 +115,21 @@ class LockOperator final : public Operator {
   [[nodiscard]] bool load_row(std::size_t row_index) {
     restore_slots(slots_, rows_.get_row(row_index).data());
     bool is_changed = false;
+    bool is_present = true;
     for (std::size_t index = 0; is_final_run_ && index < keys_.size(); ++index) {
       const TableReference& table = *lock_.tables[index].table;
       const RowReloader::Result result =
           reloader_.reload_row(instance.get_context(), *table.relation, keys_[index][row_index],
                                {frame.slots + table.first_slot, count_row_slots(*table.relation)});
-      if (result == RowReloader::Result::deleted) {
-        return false;
-      }
-      is_changed |= result == RowReloader::Result::changed;
+      is_changed |= result != RowReloader::Result::unchanged;
+      is_present &=
+          result == RowReloader::Result::unchanged || result == RowReloader::Result::changed;
     }
-    return !is_changed || recheck_row(lock_.recheck, frame);
+    if (!is_changed || (is_present && recheck_row(lock_.recheck, frame))) {
+      return true;
+    }
+    reloader_.confirm_skipped_row(get_transaction());
+    return false;
   }
 
   // Otherwise a query of many busy rows would restart once for each batch.

@@ -44,8 +44,8 @@ LongWriteScope::LongWriteScope(PlanInstance& instance)
   if (context.routine_depth != 0 || transaction.is_replay() || transaction.is_direct()) {
     return;
   }
-  const bool is_read_committed = SourceReadScope::is_permitted(transaction) &&
-                                 (!context.is_in_block || transaction.is_read_committed());
+  // A block's speculative run certifies no source, and its final run is slower.
+  const bool is_read_committed = SourceReadScope::is_permitted(transaction) && !context.is_in_block;
   if (!is_read_committed && (targets.has_permanent_table || !targets.has_temporary_table))
       [[likely]] {
     return;

@@ -202,7 +202,12 @@ class ModifyOperator final : public Operator {
     if (result == RowReloader::Result::unchanged) {
       return action;
     }
+    if (result == RowReloader::Result::overwritten) {
+      // Otherwise apply_action() makes that call.
+      return may_repeat_rows_ || !pipeline_->is_repeated_row(old_row_) ? action : nullptr;
+    }
     if (result == RowReloader::Result::deleted || !recheck_row(modify_.recheck, frame)) {
+      reloader_.confirm_skipped_row(*context.transaction);
       if (modify_.command != CommandKind::merge) {
         return nullptr;
       }

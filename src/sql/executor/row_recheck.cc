@@ -47,20 +47,34 @@ std::vector<std::string> list_row_prefixes(const Catalog& catalog, const Relatio
 RowReloader::Result RowReloader::reload_row(StatementContext& context, const Relation& table,
                                             std::string_view key, std::span<Value> row) {
   Transaction& transaction = *context.transaction;
-  if (!transaction.has_newer_version(key)) {
+  const ConcurrentChange change = transaction.find_concurrent_change(key);
+  if (change == ConcurrentChange::none) {
     return Result::unchanged;
-  }
-  if (read_latest_row(context, table, key, row)) {
-    return Result::changed;
   }
   auto entry = moved_rows_.find(table.oid);
   if (entry == moved_rows_.end()) {
     entry = moved_rows_.emplace(table.oid, list_row_prefixes(*context.catalog, table)).first;
   }
-  if (entry->second.may_contain(transaction, key)) {
+  // The statement may have given the key to another row since.
+  if (change == ConcurrentChange::deletion) {
+    return Result::deleted;
+  }
+  // All of the log since the view would delay every holder of a hot row.
+  if (entry->second.has_move_in_last_write(transaction, key)) {
     transaction.request_retry(RetryReason::changed_dependency);
   }
-  return Result::deleted;
+  if (transaction.has_written_key(key)) {
+    return Result::overwritten;
+  }
+  return read_latest_row(context, table, key, row) ? Result::changed : Result::deleted;
+}
+
+void RowReloader::confirm_skipped_row(Transaction& transaction) {
+  for (auto& [oid, moved_rows] : moved_rows_) {
+    if (moved_rows.has_move_since_view(transaction)) {
+      transaction.request_retry(RetryReason::changed_dependency);
+    }
+  }
 }
 
 bool recheck_row(std::span<const RecheckStep> steps, Frame& frame) {

@@ -17,15 +17,24 @@ namespace quorate::sql {
 inline constexpr std::size_t max_lock_batch_size = 1024;
 inline constexpr std::size_t max_lock_batch_key_size = std::size_t{256} << 10U;
 
-// Replaces the rows that a scan has read by their latest versions. Not thread-safe.
+// Replaces the rows that a scan has read by their latest versions. The scan does not find a row
+// again whose primary key has changed, so both methods then retry the statement, if possible. Not
+// thread-safe.
 class RowReloader {
  public:
-  enum class Result : std::uint8_t { unchanged, changed, deleted };
+  enum class Result : std::uint8_t {
+    unchanged,
+    changed,
+    deleted,
+    // The statement has since written the later version. `row` stays.
+    overwritten,
+  };
 
-  // Call after the row `key` has been locked. `row` has the slots of the scan of `table`. No scan
-  // finds a row again whose primary key has changed, so that retries the statement, if possible.
+  // Call after the row `key` has been locked. `row` has the slots of the scan of `table`.
   [[nodiscard]] Result reload_row(StatementContext& context, const Relation& table,
                                   std::string_view key, std::span<Value> row);
+  // Call before a row is left out because it is deleted or has failed its recheck.
+  void confirm_skipped_row(Transaction& transaction);
   // Call after each execution.
   void reset() { moved_rows_.clear(); }
 

@@ -177,6 +177,7 @@ bool PartitionRouter::update_row(std::span<const Value> old_row, std::span<Value
     if (!source.delete_row(leaf->old_row)) {
       return false;
     }
+    source.writer_.record_move();
     copy_to_root(*leaf, leaf->new_row, new_row);
     leaf = &route_new_row(new_row);
     if (!leaf->pipeline.insert_row(leaf->new_row)) {

@@ -18,6 +18,7 @@
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "transaction/locks/transaction_locks.h"
+#include "transaction/moved_rows.h"
 
 namespace quorate::sql {
 
@@ -295,6 +296,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
                       ? KeyChange::moved_own_row
                       : KeyChange::moved_committed_row;
     require_unused_row_key(new_row);
+    record_move();
     record_reused_row_key();
   }
   const WallTime expiry = compute_row_deadline(table.expiry, new_row, *context_);
@@ -358,6 +360,13 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
     plan_->mirror->remove_row(old_row, *context_);
   }
   capture_change(old_row, {});
+}
+
+void RowWriter::record_move() {
+  if (!std::exchange(has_recorded_move_, true)) {
+    MovedRows::record_move(*context_->transaction,
+                           make_storage_prefix(plan_->table->get_clustered_index().storage_id));
+  }
 }
 
 void RowWriter::retain_row(std::span<const Value> row) {

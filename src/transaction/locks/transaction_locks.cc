@@ -123,7 +123,7 @@ bool TransactionLocks::has_speculative_writes() const {
 bool TransactionLocks::must_prepare_wait() const {
   const SessionLocks* session = requester_.find_session();
   return has_speculative_writes() || (reserved_locks_ && reserved_locks_->has_unused_keys()) ||
-         (session != nullptr &&
+         (retry_count_ > 0 && session != nullptr &&
           std::ranges::any_of(session->advisory_locks_, [](const auto& entry) {
             return entry.second.acquisition_count == 0;
           }));

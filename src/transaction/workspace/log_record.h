@@ -17,6 +17,8 @@ enum class LogRecordKind : std::uint8_t {
   fragment,
   notification,
   change,
+  // From cluster version 6. See MovedRows.
+  key_change,
 };
 
 // The key of a MutationKind::log_record.

@@ -33,6 +33,10 @@ DELETE_PARCEL = "DELETE FROM parcels WHERE id = 1"
 INSERT_PARCEL = "INSERT INTO parcels VALUES (4, 4, 4, 3)"
 CHANGE_DEPOT = "UPDATE parcels SET depot = 2 WHERE id = 1"
 UPDATE_LIGHT = "UPDATE parcels SET n = n + 1 WHERE n < 10 RETURNING id, n"
+UPDATE_SECOND = "UPDATE parcels SET n = 0 WHERE code = 2"
+SWAP_KEYS = (
+    """UPDATE parcels SET id = -id WHERE id < 3; UPDATE parcels SET id = id + 3 WHERE id < 0"""
+)
 UPSERT = "INSERT INTO parcels VALUES ({}, 0) ON CONFLICT (code) DO UPDATE SET n = parcels.n + 1"
 MERGE = """MERGE INTO parcels p USING (VALUES (1), (2)) source (n) ON p.code = source.n
     WHEN MATCHED AND p.n > 10 THEN DELETE WHEN MATCHED THEN UPDATE SET n = p.n + 1
@@ -43,6 +47,18 @@ CASES = {
     "condition": (MAKE_HEAVY, UPDATE_LIGHT),
     "deleted_row": (DELETE_PARCEL, UPDATE_LIGHT),
     "changed_primary_key": ("UPDATE parcels SET id = 9 WHERE id = 1", UPDATE_LIGHT),
+    "vacated_key": (
+        "DELETE FROM parcels WHERE id = 2",
+        "UPDATE parcels SET id = id + 1 WHERE n < 3",
+    ),
+    "merge_into_vacated_key": (
+        "DELETE FROM parcels WHERE id = 2",
+        """MERGE INTO parcels USING (VALUES (9), (2)) source (number) ON id = number
+           WHEN MATCHED THEN UPDATE SET n = 0 WHEN NOT MATCHED THEN INSERT VALUES (11 - number)""",
+    ),
+    "shifted_keys": (f"{DELETE_PARCEL}; UPDATE parcels SET id = id - 1", UPDATE_SECOND),
+    "swapped_keys": (SWAP_KEYS, UPDATE_SECOND),
+    "replaced_row": (f"{DELETE_PARCEL}; {INSERT_PARCEL}", UPDATE_LIGHT),
     "later_row": ("UPDATE parcels SET n = 7 WHERE id > 1", UPDATE_LIGHT),
     "new_row": (f"{ADD_FOUR}; {INSERT_PARCEL}", UPDATE_LIGHT),
     "index_condition": (CHANGE_DEPOT, "DELETE FROM parcels WHERE depot = 1 RETURNING id"),
@@ -152,6 +168,13 @@ def test_final_run_requests_rows_together(sessions):
     block = sessions.begin_block(0, f"{FORCE_FINAL_RUN}; UPDATE counters SET n = 0")
     query = "SELECT key_count FROM pg_locks WHERE pid = pg_backend_pid() ORDER BY 1"
     assert block.execute(query).fetchall() == [(952,), (1024,), (1024,)]
+
+
+def test_long_statement_stays_speculative(sessions):
+    sessions.create_schema("CREATE TABLE counters AS SELECT generate_series(1, 9000) AS n")
+    block = sessions.begin_block(0, "UPDATE counters SET n = 0")
+    query = "SELECT key_count FROM pg_locks WHERE pid = pg_backend_pid()"
+    assert block.execute(query).fetchall() == [(9000,)]
 
 
 def test_copy_reports_deleted_parent(sessions):

@@ -86,6 +86,7 @@ class FrameRunner final : public RetryController {
   [[nodiscard]] RetryState get_retry_state(RetryReason reason) const override {
     RetryState state = session_.get_retry_state();
     state.statement_retry_count = retry_count_;
+    state.is_final_run = requires_final_run_;
     state.is_statement_output_buffered = is_output_buffered(output_position_);
     // A view that gives only an error may be replaced unnoticed.
     if (is_portal_resumed_ || (reason != RetryReason::schema_error && is_view_observable())) {
