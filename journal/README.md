@@ -87,6 +87,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Queues for keys and for ranges](lock-queues.md)
 - [Replays that wait on the sequencer](parked-replays.md)
 - [Grants before they are stable](early-grants.md)
+- [Passing a row on before its commit is stable](lock-transfers.md)
 - [Locks that outlive their epoch](inherited-lock-table.md)
 - [Write locks at READ COMMITTED](write-locks.md)
 - [A READ COMMITTED statement runs at most twice](two-runs.md)

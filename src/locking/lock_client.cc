@@ -89,6 +89,56 @@ void LockClient::forget_lock(std::uint64_t number) {
   release_lock(number);
 }
 
+std::uint64_t LockClient::reserve_successor(std::string_view key, MonotonicTime turn_start_time,
+                                            bool may_pass_others) {
+  const std::scoped_lock lock(mutex_);
+  const auto find_own_waiter = [this](const LockRequest& request) -> OwnRequest* {
+    const auto own =
+        request.id.client == client_id_ ? requests_.find(request.id.number) : requests_.end();
+    return own != requests_.end() && own->second.ticket->state < LockState::granted ? &own->second
+                                                                                    : nullptr;
+  };
+  OwnRequest* successor = nullptr;
+  table_copy_.visit_blockers(
+      {{.intervals = {KeyInterval::from_keys(key, key)}}}, /*visits_only_first=*/false,
+      [&](const LockRequest& request) {
+        if (OwnRequest* own = find_own_waiter(request);
+            own != nullptr && own->acquisition.transfer_key == key && !own->is_successor &&
+            (successor == nullptr || own->ticket->number < successor->ticket->number)) {
+          successor = own;
+        }
+      });
+  if (successor == nullptr) {
+    return 0;
+  }
+  bool has_rival = false;
+  if (!may_pass_others) {
+    table_copy_.visit_blockers(
+        {successor->acquisition.request}, /*visits_only_first=*/false,
+        [&](const LockRequest& request) {
+          const OwnRequest* own = find_own_waiter(request);
+          has_rival = has_rival || (request.id.client != client_id_ ||
+                                    (own != nullptr && own->acquisition.transfer_key != key));
+        });
+  }
+  if (has_rival) {
+    return 0;
+  }
+  successor->is_successor = true;
+  successor->ticket->turn_start_time = turn_start_time;
+  return successor->ticket->number;
+}
+
+void LockClient::offer_transfer(std::uint64_t number, TransferOffer offer) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto own = requests_.find(number);
+      own != requests_.end() && own->second.ticket->state < LockState::granted) {
+    own->second.ticket->offer = std::move(offer);
+    own->second.ticket->has_offer = true;
+    own->second.callback(LockState::waiting);
+  }
+}
+
 bool LockClient::handle_marker(std::string_view payload) {
   if (!payload.starts_with(lock_report_prefix)) {
     return false;

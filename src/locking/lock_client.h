@@ -18,6 +18,13 @@
 
 namespace quorate {
 
+// The row that a submitted commit of this node writes, for the request that is to follow it.
+struct TransferOffer {
+  // See LockTransfer.
+  std::uint64_t token = 0;
+  std::string value;
+};
+
 // A request as its owner sees it.
 struct LockTicket {
   std::uint64_t number = 0;
@@ -30,6 +37,11 @@ struct LockTicket {
   std::atomic<bool> is_early = false;
   // That, and no report has listed it yet.
   std::atomic<bool> awaits_report = false;
+  // Set after `offer`, which is constant from then on.
+  std::atomic<bool> has_offer = false;
+  TransferOffer offer;
+  // For a successor: when this node's blocks began to pass its row on.
+  std::atomic<MonotonicTime> turn_start_time{MonotonicTime::max()};
   // Its owner has begun to wait for the decision.
   mutable std::atomic<bool> is_awaited = false;
   // For LockWaitPolicy::skip_locked, once granted.
@@ -51,7 +63,7 @@ class LockClient {
   using SubmitFunction =
       absl::AnyInvocable<void(std::string payload, absl::AnyInvocable<void(bool)>) const>;
   // Receives `granted` and the final states, on any thread and under the client's mutex. After an
-  // early grant, it receives `granted` again with the report.
+  // early grant, it receives `granted` again with the report. It receives `waiting` with an offer.
   using StateCallback = absl::AnyInvocable<void(LockState)>;
 
   // `client_id` is random.
@@ -68,6 +80,14 @@ class LockClient {
   // released.
   void release_lock(std::uint64_t number);
   void forget_lock(std::uint64_t number);
+
+  // For the holder of the row `key`. Returns the number of this node's oldest undecided request
+  // with that transfer_key, or zero. No request is returned twice. Without `may_pass_others`,
+  // returns zero if a conflicting request waits that could get no offer here.
+  [[nodiscard]] std::uint64_t reserve_successor(std::string_view key, MonotonicTime turn_start_time,
+                                                bool may_pass_others);
+  // Does nothing if that request has been decided meanwhile.
+  void offer_transfer(std::uint64_t number, TransferOffer offer);
 
   // Call with every applied marker. Returns false if it is another module's.
   bool handle_marker(std::string_view payload);
@@ -119,6 +139,8 @@ class LockClient {
     StateCallback callback;
     // A complete report has followed its entry into the table.
     bool is_relisted = false;
+    // reserve_successor() has returned it.
+    bool is_successor = false;
   };
   // The owner_number of each request, by the request's number.
   using OwnerNumbers = std::map<std::uint64_t, std::uint64_t>;

@@ -21,7 +21,7 @@ void transfer_claim(auto& archive, char tag, auto& claim) {
     archive(claim.staged_keys, claim.referenced_rows);
   }
   if (tag >= named_claim_tag) {
-    archive(claim.required_epochs);
+    archive(claim.required_epochs, claim.offered_transfers, claim.received_transfers);
   }
 }
 
@@ -49,7 +49,9 @@ void validate_request(const LockRequest& request) {
 }  // namespace
 
 void attach_lock_claim(std::string& read_set, const LockClaim& claim) {
-  const char tag = !claim.required_epochs.empty()                        ? named_claim_tag
+  const bool has_names = !claim.required_epochs.empty() || !claim.offered_transfers.empty() ||
+                         !claim.received_transfers.empty();
+  const char tag = has_names                                             ? named_claim_tag
                    : claim.staged_keys || !claim.referenced_rows.empty() ? extended_claim_tag
                                                                          : claim_tag;
   std::string encoded(1, tag);

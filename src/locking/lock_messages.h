@@ -35,6 +35,8 @@ struct LockAcquisition {
   // From cluster version 6: what the requesting statement has read, as in a WriteSet. Unless it is
   // empty, the sequencer may send a GrantNotice.
   std::string read_set;
+  // Not encoded. Unless it is empty, the request accepts a TransferOffer of this row.
+  std::string transfer_key;
 
   void serialize(auto& archive) {
     archive(request, policy, group_size, max_group_count, snapshot);
@@ -85,6 +87,18 @@ struct StagedKeys {
   void serialize(auto& archive) { archive(cover, compatible_ids); }
 };
 
+// A row that passes from a commit to a waiting request of the same node.
+struct LockTransfer {
+  // The waiting request's.
+  std::uint64_t number = 0;
+  // Names the submission whose value the successor has read. Zero names none.
+  std::uint64_t token = 0;
+  // Only in the successor's claim.
+  std::string key;
+
+  void serialize(auto& archive) { archive(number, token, key); }
+};
+
 // What a write-set says about its owner's requests.
 struct LockClaim {
   LockId owner;
@@ -99,6 +113,11 @@ struct LockClaim {
   // From cluster version 6, and encoded likewise: for a prefix of required_numbers, the
   // LockRequest::epoch of the grant that the commit relies on. Zero accepts any grant.
   std::vector<Epoch> required_epochs;
+  // Both are from that version too. These requests are granted next, whatever the verdict.
+  std::vector<LockTransfer> offered_transfers;
+  // It commits only if each of these requests was granted with the commit that offered its token.
+  // Nobody can have written their keys since, so those are not certified.
+  std::vector<LockTransfer> received_transfers;
 
   void require_grant(std::uint64_t number, Epoch epoch) {
     if (epoch) {

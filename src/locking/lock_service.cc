@@ -40,6 +40,26 @@ bool has_room_for(const LockQueues& queues, const LockRequest& request) {
           queues.get_encoded_size_of(request.get_owner()) < reserved_size_per_owner);
 }
 
+// As ConflictIndex::certify(), except for the keys of claim.received_transfers.
+Verdict certify_commit(const ConflictIndex& conflict_index, const LockClaim& claim,
+                       std::string_view read_set, std::string_view mutations,
+                       WallTime expiry_clock) {
+  const std::vector<LockTransfer>& transfers = claim.received_transfers;
+  if (transfers.empty()) {
+    return conflict_index.certify(read_set, mutations, expiry_clock);
+  }
+  std::string certified_mutations;
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    if (mutation.kind != MutationKind::put ||
+        std::ranges::find(transfers, mutation.key, &LockTransfer::key) == transfers.end()) {
+      append_mutation(certified_mutations, mutation);
+    }
+  }
+  // This finds no conflict, but rejects malformed mutations.
+  std::ignore = conflict_index.certify(begin_read_set({SequenceNumber{UINT64_MAX}}), mutations, {});
+  return conflict_index.certify(read_set, certified_mutations, expiry_clock);
+}
+
 }  // namespace
 
 LockService::LockService(const StoredLocks& stored_locks) {
@@ -229,6 +249,12 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
       return {.kind = VerdictKind::locked};
     }
   }
+  for (const LockTransfer& transfer : claim.received_transfers) {
+    const auto token = transfer_tokens_.find({claim.owner.client, transfer.number});
+    if (token == transfer_tokens_.end() || token->second != transfer.token) {
+      return {.kind = VerdictKind::locked};
+    }
+  }
   if (queues.get_locks().empty()) {
     return {};
   }
@@ -271,7 +297,7 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
                                    std::string_view mutations, const KeyIntervalSet& spans,
                                    WallTime expiry_clock) {
   const LockClaim claim = detach_lock_claim(read_set);
-  Verdict verdict = conflict_index.certify(read_set, mutations, expiry_clock);
+  Verdict verdict = certify_commit(conflict_index, claim, read_set, mutations, expiry_clock);
   if (verdict.kind == VerdictKind::commit) {
     verdict = check_commit(claim, read_set, mutations, spans);
   }
@@ -279,9 +305,21 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
     wait_budgets_.record_waiter(table_.get_queues(), {verdict.conflicting_key, {}},
                                 LockMode::removal, claim.owner);
   }
+  std::vector<std::pair<LockId, std::uint64_t>> successors;
+  for (const LockTransfer& transfer : claim.offered_transfers) {
+    if (const LockId id{claim.owner.client, transfer.number}; table_.prefer_lock(id)) {
+      successors.emplace_back(id, transfer.token);
+    }
+  }
   if (verdict.kind == VerdictKind::commit) {
     early_grants_.record_commit(claim, read_set);
     release_locks(claim.owner.client, claim.released_numbers);
+    for (const auto& [id, token] : successors) {
+      if (const QueuedLock* lock = table_.get_queues().find_lock(id);
+          token != 0 && lock != nullptr && lock->is_granted()) {
+        transfer_tokens_[id] = token;
+      }
+    }
   }
   return verdict;
 }
@@ -343,6 +381,8 @@ LockEffects LockService::take_effects() {
     if (event.state == LockState::granted && lock != nullptr && lock->request.has_lifetime()) {
       deadlines_.emplace(current_time_ + lock->request.lifetime, event.id);
       wait_budgets_.record_grant(lock->request);
+    } else if (event.state > LockState::granted) {
+      transfer_tokens_.erase(event.id);
     }
   }
   handle_turn_events(report.events);

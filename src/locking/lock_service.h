@@ -119,6 +119,8 @@ class LockService {
   Epoch epoch_;
   EarlyGrantPolicy early_grants_;
   std::map<BootId, GrantNotice> grant_notices_;
+  // The LockTransfer::token of each request that a commit of this epoch has granted by a transfer.
+  std::map<LockId, std::uint64_t> transfer_tokens_;
   bool is_listing_due_ = true;
   MonotonicTime current_time_;
   // May name requests that have ended.

@@ -68,6 +68,20 @@ void LockTable::remove_lock(LockId id, LockState state) {
   }
 }
 
+bool LockTable::prefer_lock(LockId id) {
+  const QueuedLock* lock = queues_.find_lock(id);
+  if (lock == nullptr || lock->is_granted()) {
+    return false;
+  }
+  preferred_ids_.insert(id);
+  queues_.set_rank(*lock, front_rank);
+  add_grant_candidate(*lock);
+  owners_to_check_.insert(lock->request.get_owner());
+  restore_invariants();
+  lock = queues_.find_lock(id);
+  return lock != nullptr && !lock->is_granted();
+}
+
 // A retry that waits for one of its keys would keep the queues of all others from moving. See
 // journal/standard-workloads.md.
 void LockTable::try_overtake_waiters(const QueuedLock& lock) {
@@ -97,11 +111,13 @@ void LockTable::erase_lock(const QueuedLock& lock, LockState state) {
   queues_.visit_waiters(lock, /*includes_indirect=*/false,
                         [this](const QueuedLock& waiter) { add_grant_candidate(waiter); });
   overtaken_counts_.erase(lock.request.id);
+  preferred_ids_.erase(lock.request.id);
   queues_.erase_lock(lock);
 }
 
 void LockTable::add_grant_candidate(const QueuedLock& lock) {
-  grant_candidates_[{lock.rank, lock.arrival_index}] = lock.request.id;
+  const LockRank rank = preferred_ids_.contains(lock.request.id) ? granted_rank : lock.rank;
+  grant_candidates_[{rank, lock.arrival_index}] = lock.request.id;
 }
 
 void LockTable::restore_invariants() {

@@ -11,15 +11,17 @@
 namespace quorate {
 
 // Grants locks on keys and ranges in the order of arrival, and resolves each deadlock as it forms.
-// A request passes earlier ones only if it is a turn of the sequencer, if they wait for its owner,
-// or if all are the implicit locks of retries and its keys would otherwise be idle. Performs no I/O
-// and reads no clock, so identical calls produce identical events. Not thread-safe.
+// A request passes earlier ones only if it is preferred or a turn of the sequencer, if they wait
+// for its owner, or if all are the implicit locks of retries and its keys would otherwise be idle.
+// Performs no I/O and reads no clock, so identical calls produce identical events. Not thread-safe.
 class LockTable {
  public:
   // Precondition: request.id is new.
   void acquire_lock(LockRequest request, bool may_wait);
   // Ends the request, if it exists, with the final `state`.
   void remove_lock(LockId id, LockState state);
+  // Lets a waiting request pass all others. Returns false if it does not wait.
+  bool prefer_lock(LockId id);
   // For a request that does not enter the table.
   void refuse_lock(LockId id, LockState state) { events_.push_back({id, state}); }
 
@@ -50,6 +52,7 @@ class LockTable {
   // Both are empty between calls. Candidates are in queue order.
   std::map<std::pair<LockRank, std::uint64_t>, LockId> grant_candidates_;
   std::set<LockId> owners_to_check_;
+  std::set<LockId> preferred_ids_;
   // How often try_overtake_waiters() has delayed each request.
   std::map<LockId, int> overtaken_counts_;
 };

@@ -35,6 +35,12 @@ std::optional<StagingOptions> choose_staging(const RunningTransaction& transacti
                         .recent_sequence_number = latest->get_sequence_number()};
 }
 
+// For the action after a submission.
+bool is_rejection(const CommitProtocol::Action& action) {
+  const auto* finish = std::get_if<CommitProtocol::Finish>(&action);
+  return finish == nullptr || finish->outcome.kind == OutcomeKind::conflict;
+}
+
 class CommitDriver {
  public:
   CommitDriver(RunningTransaction& transaction, TransactionLocks& locks,
@@ -55,7 +61,8 @@ class CommitDriver {
     }
   }
 
-  CommitResult run_protocol() {
+  // Returns nullopt if a write-set with pending updates has been rejected.
+  std::optional<CommitResult> run_protocol() {
     // Those who have waited have changed its rows since.
     if (locks_.get_implicit_locks().has_exceeded_wait_budget()) [[unlikely]] {
       throw_conflict({});
@@ -71,9 +78,12 @@ class CommitDriver {
       CommitProtocol::Action action;
       const auto take_action = [&] { action = protocol_.take_action(); };
       protocol_.is_large() ? run_on_reader_thread(take_action) : take_action();
+      if (has_submitted_ && locks_.get_transfers().has_pending_updates() && is_rejection(action)) {
+        return std::nullopt;
+      }
       std::visit([this](auto& alternative) { perform_action(alternative); }, action);
     }
-    return *std::move(result_);
+    return std::move(result_);
   }
 
  private:
@@ -103,6 +113,9 @@ class CommitDriver {
     if (staging_ && ++staged_submission_count_ > max_admitted_submission_count) {
       permit_ = nullptr;
     }
+    if (!staging_ && !has_submitted_) {
+      locks_.get_transfers().reserve_successors();
+    }
     const bool has_claim =
         locks_.attach_claim(action.write_set.read_set, action.write_set.is_staged);
     if (detached_commit_ != nullptr && !has_submitted_ && !has_claim && !staging_ && !permit_ &&
@@ -115,6 +128,7 @@ class CommitDriver {
     await_commit(has_claim, [&](OutcomeCallback callback) {
       std::move(withdraw_commit).Cancel();
       services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
+      locks_.get_transfers().send_offers();
     });
   }
 
@@ -238,7 +252,16 @@ class CommitDriver {
 CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& locks,
                           const CommitOptions& options) {
   locks.validate_unlocked_writes();
-  return CommitDriver(transaction, locks, options).run_protocol();
+  if (locks.get_transfers().has_pending_updates() && choose_staging(transaction)) {
+    locks.get_transfers().resolve_updates();
+  }
+  while (true) {
+    if (std::optional<CommitResult> result =
+            CommitDriver(transaction, locks, options).run_protocol()) {
+      return *std::move(result);
+    }
+    locks.get_transfers().resolve_updates();
+  }
 }
 
 }  // namespace quorate

@@ -41,6 +41,16 @@ void validate_statement_reads(Transaction::State& state, StatementValidation val
   }
 }
 
+// Whether the statement has read a row that it neither writes nor references.
+bool has_unlocked_reads(Transaction::State& state) {
+  state.record_cursor_ranges();
+  bool is_found = state.get_statement_effects().contains(Effect::routine_call);
+  state.read_committed->write_reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    is_found |= read.kind != ReadKind::existence && is_row_key(read.key);
+  });
+  return is_found;
+}
+
 // Throws ConflictError if a schema object, sequence or deadline that the transaction has used
 // differs in `latest`. `deadline` is the earliest one of the running statement.
 void validate_lasting_reads(const Transaction::State& state, const Snapshot& latest,
@@ -136,8 +146,16 @@ void Transaction::State::validate_speculative_run(StatementValidation validation
       (statement_run == StatementRun::speculative && leaves_cursor)) {
     require_retry(RetryReason::abandoned_speculation);
   }
-  if (locks.lock_statement_writes(validation) == WriteLockResult::changed) {
+  if (locks.get_transfers().has_pending_updates() && has_unlocked_reads(*this)) {
     require_retry(RetryReason::changed_rows);
+  }
+  const WriteLockResult result = locks.lock_statement_writes(validation);
+  if (result == WriteLockResult::changed) {
+    require_retry(RetryReason::changed_rows);
+  }
+  // Its row is then current, and the commit certifies the catalog.
+  if (result == WriteLockResult::transferred) {
+    validation = StatementValidation::none;
   }
   if (validation != StatementValidation::none || lacks_grants) {
     validate_statement_reads(*this, validation);
@@ -175,6 +193,7 @@ void Transaction::refresh_for_final_run() {
   State& state = *state_;
   state.set_isolation_level(IsolationLevel::read_committed);
   state.locks_writes = true;
+  state.locks.get_transfers().resolve_updates();
   state.locks.reserve_expected_keys();
   if (!state.locks.has_statement_barrier()) {
     wait_for_barrier();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "commit_client.h"
 #include "violation.h"
@@ -83,11 +84,22 @@ void LockWorkload::start_statement(Block& block) {
   if (random.draw_percent(80)) {
     acquisition.read_set = begin_read_set({statement.snapshot_sequence_number});
   }
+  const auto has_same_key = [&](const Statement& other) {
+    return other.key_index == statement.key_index;
+  };
+  if (request.mode == LockMode::share_row_exclusive &&
+      std::ranges::count_if(block.statements, has_same_key) == 1 && random.draw_percent(70)) {
+    request.intervals.resize(1);
+    request.interval_modes.resize(1);
+    acquisition.request = request;
+    acquisition.transfer_key = key;
+  }
   statement.ticket = block.node.get_lock_client().acquire_lock(
       std::move(acquisition), [&block, &statement](LockState state) {
-        if (state == LockState::granted && !statement.ticket->is_early) {
+        if (state == LockState::granted && !statement.ticket->is_early && !statement.is_pending) {
           statement.snapshot_sequence_number = get_applied_sequence_number(block.node);
         }
+        statement.is_pending |= state == LockState::waiting;
       });
 }
 
@@ -104,14 +116,30 @@ void LockWorkload::advance_block(Block& block) {
   // The loss can become known after the block's last statement has begun.
   if ((has_failed && random.draw_percent(80)) || (!is_stopped_ && random.draw_percent(1))) {
     finish_block(block, {});
-  } else if (block.statements.back().ticket->state >= LockState::granted &&
-             random.draw_percent(30)) {
+  } else if (block.is_resolving) {
+    resolve_transfers(block);
+  } else if (const Statement& last = block.statements.back();
+             last.is_pending ||
+             (last.ticket->state >= LockState::granted && random.draw_percent(30))) {
     if (!has_failed && block.statements.size() < max_statement_count && random.draw_percent(40)) {
       start_statement(block);
     } else {
       submit_commit(block);
     }
   }
+}
+
+void LockWorkload::resolve_transfers(Block& block) {
+  for (Statement& statement : block.statements) {
+    if (statement.is_pending && statement.ticket->state < LockState::granted) {
+      return;
+    }
+    if (std::exchange(statement.is_pending, false)) {
+      statement.snapshot_sequence_number = get_applied_sequence_number(block.node);
+    }
+  }
+  block.is_resolving = false;
+  submit_commit(block);
 }
 
 void LockWorkload::check_loss(const Block& block, const Statement& statement) const {
@@ -141,42 +169,99 @@ void LockWorkload::submit_commit(Block& block) {
   }
   claim.released_numbers = claim.required_numbers;
   SimulatedNode& node = block.node;
+  LockClient& lock_client = node.get_lock_client();
+  Random& random = environment_.scheduler.get_random();
   const std::vector<std::size_t> keys(written_keys.begin(), written_keys.end());
   TransactionPlan plan{
       environment_.model.add_transaction({get_applied_sequence_number(node), keys, keys.size()})};
   for (const std::size_t key_index : keys) {
     plan.commands.push_back({{key_index}, {key_index}});
+    if (const std::uint64_t number =
+            lock_client.reserve_successor(format_key(key_index), {}, random.draw_percent(80))) {
+      block.offered_transfers.push_back({number, lock_client.reserve_number()});
+    }
   }
-  const auto client = std::make_shared<CommitClient>(environment_, node, plan);
-  client->set_lock_claim(claim);
-  client->start_commit(hot_keys_,
-                       environment_.scheduler.get_random().draw_percent(20) ? ReplayPolicy::always
-                                                                            : ReplayPolicy::never,
-                       /*is_staged=*/false,
-                       {[](OutcomeCallback callback) { return callback; },
-                        [this, &block](const Outcome& outcome) {
-                          finish_block(block, outcome.kind == OutcomeKind::committed
-                                                  ? outcome.sequence_number
-                                                  : SequenceNumber());
-                        }});
+  claim.offered_transfers = block.offered_transfers;
+  for (const Statement& statement : block.statements) {
+    if (const LockTicket& ticket = *statement.ticket; statement.is_pending) {
+      claim.received_transfers.push_back(
+          {ticket.number, ticket.offer.token, format_key(statement.key_index)});
+    }
+  }
+  auto handle_outcome = [this, &block](const Outcome& outcome) {
+    handle_commit_outcome(block, outcome);
+  };
+  if (claim.offered_transfers.empty() && claim.received_transfers.empty()) {
+    const auto client = std::make_shared<CommitClient>(environment_, node, plan);
+    client->set_lock_claim(claim);
+    client->start_commit(
+        hot_keys_, random.draw_percent(20) ? ReplayPolicy::always : ReplayPolicy::never,
+        /*is_staged=*/false, {[](OutcomeCallback callback) { return callback; }, handle_outcome});
+    return;
+  }
+  node.get_replica().submit_write_set(make_transfer_write_set(block, plan, claim), handle_outcome);
+  for (LockTransfer& transfer : block.offered_transfers) {
+    if (transfer.token != 0) {
+      lock_client.offer_transfer(transfer.number,
+                                 {std::exchange(transfer.token, 0), encode(plan.transaction_id)});
+    }
+  }
+}
+
+// Each pending row names its predecessor as the writer that it has read, which the model checks.
+WriteSet LockWorkload::make_transfer_write_set(const Block& block, const TransactionPlan& plan,
+                                               const LockClaim& claim) const {
+  WriteSet write_set{begin_read_set({get_applied_sequence_number(block.node)})};
+  for (const CommandPlan& command : plan.commands) {
+    const std::size_t key_index = command.written_keys.front();
+    RowValue value{plan.transaction_id};
+    for (const Statement& statement : block.statements) {
+      if (statement.is_pending && statement.key_index == key_index) {
+        value.observed_writers[key_index] = decode<std::uint64_t>(statement.ticket->offer.value);
+      }
+    }
+    append_mutation(write_set.mutations, {MutationKind::put, format_key(key_index), encode(value)});
+  }
+  // As a conflict on the catalog would, this rejects some commits that hold all their locks.
+  if (environment_.scheduler.get_random().draw_percent(20)) {
+    write_set.read_set = begin_read_set({.earliest_expiry = WallTime()});
+  }
+  attach_lock_claim(write_set.read_set, claim);
+  return write_set;
+}
+
+void LockWorkload::handle_commit_outcome(Block& block, const Outcome& outcome) {
+  const bool is_rejected = outcome.kind == OutcomeKind::conflict ||
+                           outcome.kind == OutcomeKind::locked ||
+                           outcome.kind == OutcomeKind::snapshot_too_old;
+  if (is_rejected && outcome.verdict.conflicting_key != lost_lock_key &&
+      environment_.scheduler.get_random().draw_percent(70)) {
+    block.is_committing = false;
+    block.is_resolving = true;
+    return;
+  }
+  finish_block(block,
+               outcome.kind == OutcomeKind::committed ? outcome.sequence_number : SequenceNumber());
 }
 
 // `commit` is zero unless the block is known to have committed.
 void LockWorkload::finish_block(Block& block, SequenceNumber commit) {
   block.is_finished = true;
   LockClient& lock_client = block.node.get_lock_client();
-  for (const auto& [request, key_index, ticket, snapshot] : block.statements) {
+  for (auto& [request, key_index, ticket, snapshot, is_pending] : block.statements) {
     if (!commit) {
       lock_client.release_lock(ticket->number);
       continue;
     }
     lock_client.forget_lock(ticket->number);
+    const SequenceNumber write =
+        environment_.model.find_write(key_index, commit - 1).sequence_number;
+    // The model has checked that this write is the predecessor's.
+    snapshot = is_pending ? write : snapshot;
     for (std::size_t index = 0; index < request.intervals.size(); ++index) {
       add_holding_period(request.intervals[index].begin,
                          {snapshot, commit, request.get_mode(index)});
     }
-    const SequenceNumber write =
-        environment_.model.find_write(key_index, commit - 1).sequence_number;
     QUORATE_EXPECT(request.kind == LockKind::advisory || write <= snapshot, "locks",
                    "key {} is written at entry {}, while it is locked from entry {} to {}",
                    key_index, write, snapshot, commit);

@@ -34,6 +34,11 @@ void TransactionLocks::record_expected_keys() {
 
 void TransactionLocks::reserve_locks_after(std::uint64_t position) {
   ++retry_count_;
+  // A transferred lock is the run's last one, and need not be granted yet.
+  if (const std::uint64_t number = transfers_.get_last_request_number(); number > position) {
+    transfers_.erase_updates_after(position);
+    held_locks_.erase_locks_after(number - 1);
+  }
   if (held_locks_.get_position() > position) {
     get_reserved_locks().reserve_held_locks(position);
   }

@@ -78,7 +78,8 @@ LockHandle::LockHandle(LockClient& lock_client, LockAcquisition acquisition,
           client_->handle_advisory_lock_loss();
         }
         const std::scoped_lock lock(mutex_);
-        if (waiter_ != nullptr) {
+        // The owner may have taken an offer before its callback.
+        if (waiter_ != nullptr && (state != LockState::waiting || !is_offer_taken_)) {
           waiter_->signal();
         }
       });
@@ -86,9 +87,19 @@ LockHandle::LockHandle(LockClient& lock_client, LockAcquisition acquisition,
 
 LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout,
                                         std::optional<MonotonicTime> deadline) {
-  wait_for_callback([this] { return ticket_->state >= LockState::granted; }, blocker_timeout,
-                    deadline);
+  wait_for_callback(
+      [this] {
+        return ticket_->state >= LockState::granted || (ticket_->has_offer && !is_offer_taken_);
+      },
+      blocker_timeout, deadline);
   return std::max(ticket_->state.load(), LockState::waiting);
+}
+
+std::optional<TransferOffer> LockHandle::take_offer() {
+  if (!ticket_->has_offer || is_offer_taken_.exchange(true)) {
+    return std::nullopt;
+  }
+  return ticket_->offer;
 }
 
 void LockHandle::wait_for_report() {

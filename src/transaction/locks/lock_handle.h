@@ -28,6 +28,8 @@ class LockHandle {
   // `deadline`.
   LockState wait_for_decision(std::optional<Duration> blocker_timeout = std::nullopt,
                               std::optional<MonotonicTime> deadline = std::nullopt);
+  // An offer ends wait_for_decision() too, until this has returned it.
+  [[nodiscard]] std::optional<TransferOffer> take_offer();
   // After an early grant, waits until it is stable or lost. Throws the client's interruption.
   void wait_for_report();
   // Call before a commit that would release the request. If its report is lost with the epoch, the
@@ -49,6 +51,7 @@ class LockHandle {
   LockClient& lock_client_;
   TransactionClient* client_;
   std::atomic<bool> reports_loss_;
+  std::atomic<bool> is_offer_taken_ = false;
   // Guards waiter_, the event of the running wait.
   std::mutex mutex_;
   OneShotEvent* waiter_ = nullptr;

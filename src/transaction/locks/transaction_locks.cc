@@ -61,8 +61,17 @@ void TransactionLocks::throw_if_lock_lost() {
 
 std::unique_ptr<LockHandle> TransactionLocks::request_lock(LockAcquisition acquisition) {
   std::string read_set = acquisition.read_set;
+  const std::string transfer_key = acquisition.transfer_key;
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
-  const LockState state = requester_.wait_for_decision(*handle);
+  LockState state = requester_.wait_for_decision(*handle);
+  if (std::optional<TransferOffer> offer = handle->take_offer();
+      offer && state == LockState::waiting) {
+    if (transfers_.try_accept_offer(handle->get_number(), transfer_key, *std::move(offer),
+                                    (*point_update)())) {
+      return handle;
+    }
+    state = requester_.wait_for_decision(*handle);
+  }
   throw_if_lock_failed(state);
   if (handle->get_ticket().is_early) {
     ++transaction_.services.counters.early_grant_count;
@@ -261,6 +270,37 @@ void TransactionLocks::announce_table_keys(LockRequest& request) {
   }
 }
 
+std::string TransactionLocks::find_transfer_key(const WriteDependencies::Statement& statement,
+                                                const LockRequest& request) const {
+  const BufferedWrite* write = transaction_.writes.load_write(statement.last_write);
+  const bool is_single_update =
+      point_update != nullptr && write != nullptr &&
+      transaction_.writes.get_position().write_count == statement.start.write_count + 1 &&
+      write->previous_version == nullptr && write->mutation.kind == MutationKind::put &&
+      write->mutation.expiry == no_expiry && statement.existing_keys.is_empty() &&
+      request.mode == LockMode::share_row_exclusive;
+  return is_single_update ? std::string(write->mutation.key) : std::string();
+}
+
+bool TransactionLocks::needs_resolved_updates(const WriteDependencies::Statement& statement,
+                                              StatementValidation validation) const {
+  // WriteBuffer::replace_values() needs a small buffer.
+  constexpr std::size_t max_memory_size = std::size_t{256} << 10U;
+  const WriteBuffer& writes = transaction_.writes;
+  if (validation == StatementValidation::always || !statement.depends_only_on_keys() ||
+      writes.get_memory_size() > max_memory_size) {
+    return true;
+  }
+  for (const BufferedWrite* write = writes.load_write(statement.last_write);
+       write != nullptr && write->position >= statement.start.write_count;
+       write = writes.load_write(write->previous_write)) {
+    if (transfers_.is_pending_key(write->mutation.key)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation validation) {
   WriteDependencies& dependencies = get_write_dependencies();
   LockAcquisition acquisition;
@@ -272,6 +312,9 @@ WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation vali
   // The commit need not wait for rows that the statement locks.
   implicit_locks_.get_referenced_rows() = {};
   implicit_locks_.get_rekeyed_rows() = {};
+  if (transfers_.has_pending_updates() && needs_resolved_updates(statement, validation)) {
+    return WriteLockResult::changed;
+  }
   // A round trip for the table alone would prolong the block's row locks.
   if (locks_only_tables && get_request_count() > 0) {
     announce_table_keys(request);
@@ -282,6 +325,9 @@ WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation vali
     if (validation != StatementValidation::always && conflicting_keys_.empty() &&
         statement.depends_only_on_keys()) {
       acquisition.read_set = transaction_.encode_speculative_reads();
+      if (!acquisition.read_set.empty()) {
+        acquisition.transfer_key = find_transfer_key(statement, request);
+      }
     }
     const EffectSet effects = transaction_.get_statement_effects();
     std::unique_ptr<LockHandle> handle;
@@ -297,6 +343,9 @@ WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation vali
     }
     held_locks_.add_lock(
         {handle ? std::move(handle) : acquire_lock(acquisition), std::move(request)});
+    if (transfers_.get_last_request_number() == held_locks_.get_position()) {
+      return WriteLockResult::transferred;
+    }
   }
   if (statement.snapshot_sequence_number < grant_sequence_number_ &&
       dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot(),
@@ -393,6 +442,7 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   const auto is_later = [&](const auto& entry) { return entry.second.position > position; };
   std::erase_if(writer_exclusions_, is_later);
   std::erase_if(table_announcements_, is_later);
+  transfers_.erase_updates_after(position);
   if (deferred_write_locks_ && deferred_write_locks_->release_undone_locks(position)) {
     requester_.get_session().has_unconfirmed_release_ = true;
   }
@@ -756,6 +806,7 @@ bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   for (const LockHandle* handle : reference_locks_.list_handles()) {
     claim.released_numbers.push_back(handle->get_number());
   }
+  transfers_.add_to_claim(claim);
   attach_lock_claim(read_set, claim);
   return true;
 }
@@ -773,6 +824,7 @@ void TransactionLocks::wait_for_grants() {
 
 void TransactionLocks::finish_commit() {
   visit_required_locks([](LockHandle& handle) { handle.mark_released(); });
+  transfers_.erase_updates_after(0);
   held_locks_.erase_locks_after(0);
   deferred_write_locks_.reset();
   for (LockHandle* handle : reference_locks_.list_handles()) {

@@ -17,6 +17,7 @@
 #include "transaction/locks/early_grant.h"
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
+#include "transaction/locks/lock_transfers.h"
 #include "transaction/locks/reference_locks.h"
 #include "transaction/locks/reserved_locks.h"
 #include "transaction/locks/write_dependencies.h"
@@ -29,6 +30,8 @@ enum class WriteLockResult : std::uint8_t {
   // No request was needed.
   already_held,
   granted,
+  // The statement's update is pending. See LockTransfers.
+  transferred,
   // A written key, a parent or a search for children has changed. The statement must be retried.
   changed,
 };
@@ -194,6 +197,10 @@ class TransactionLocks {
   [[nodiscard]] SessionLocks& get_session() { return requester_.get_session(); }
   [[nodiscard]] ImplicitLocks& get_implicit_locks() { return implicit_locks_; }
 
+  [[nodiscard]] LockTransfers& get_transfers() { return transfers_; }
+  // Set while an UPDATE runs whose reply is only its row count, and which reads one row.
+  const RerunFactory* point_update = nullptr;
+
   // The rest is for this module.
   // Call before each run of an outermost statement.
   void begin_statement();
@@ -278,6 +285,12 @@ class TransactionLocks {
   [[nodiscard]] bool must_prepare_wait() const;
   // In a final run, moves to a snapshot that follows the transaction's grants.
   void follow_grants();
+  // The row that `statement` may receive by a transfer with `request`, or nothing.
+  [[nodiscard]] std::string find_transfer_key(const WriteDependencies::Statement& statement,
+                                              const LockRequest& request) const;
+  // Whether a speculative run may have depended on a pending update or on its predecessor.
+  [[nodiscard]] bool needs_resolved_updates(const WriteDependencies::Statement& statement,
+                                            StatementValidation validation) const;
   // Empties `request`, which has only keys of tables.
   void announce_table_keys(LockRequest& request);
   // Acquires `request` together with the keys of its tables.
@@ -302,6 +315,7 @@ class TransactionLocks {
   LockRequester requester_;
   ImplicitLocks implicit_locks_{transaction_, requester_};
   HeldLocks held_locks_;
+  LockTransfers transfers_{transaction_, requester_, held_locks_};
   // Null until a statement reserves a lock.
   std::unique_ptr<ReservedLocks> reserved_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;

@@ -31,9 +31,10 @@ def test_waiters_keep_their_order(sessions):
     sessions.create_schema(SCHEMA)
     holder = sessions.begin_block(0, VISIT.format(0))
     # Neither the order of the nodes' identifiers nor that of their resubmissions is this one.
+    # RETURNING prevents transfers.
     visits = [
         sessions.start_blocked_statement(
-            sessions.begin_block(node_index), f"{VISIT.format(index)}; COMMIT", holder
+            sessions.begin_block(node_index), f"{VISIT.format(index)} RETURNING id; COMMIT", holder
         )
         for index, node_index in enumerate([1, 2, 0, 2, 1, 0], start=1)
     ]

@@ -27,6 +27,9 @@ CREATE TABLE ordinals (lock text, operation bigint, ordinal bigint);
 CREATE INDEX ON ordinals (lock);
 CREATE TABLE tallies (id bigint PRIMARY KEY, n bigint);
 CREATE TABLE tally_writes (operation bigint, tally bigint, n bigint);
+CREATE TABLE stocks (id int PRIMARY KEY, n bigint);
+CREATE TABLE stock_writes (operation bigint);
+INSERT INTO stocks VALUES (0, 0);
 INSERT INTO guards VALUES (0);
 INSERT INTO visits VALUES (0, 0);
 CREATE FUNCTION take_lock(statement text, visits_first bool) RETURNS void LANGUAGE plpgsql AS $$
@@ -53,6 +56,8 @@ END $$;
 LOCKED_READ_FINAL_QUERIES = {
     "ordinals": "SELECT operation, lock, ordinal FROM ordinals ORDER BY 2, 3, 1",
     "tally_writes": "SELECT operation, tally, n FROM tally_writes ORDER BY 2, 3, 1",
+    "stocks": "SELECT n FROM stocks",
+    "stock_writes": "SELECT operation FROM stock_writes ORDER BY 1",
 }
 
 
@@ -110,6 +115,30 @@ def increment_tally(client: Client, generator: Random) -> None:
         client.commit_block()
 
 
+def increment_stock(client: Client, generator: Random) -> None:
+    """Its update may follow an undecided commit of the same node, which a query must then see."""
+    with client.record_operation("stock", "block") as operation:
+        client.begin_block("READ COMMITTED")
+        client.execute_sql("UPDATE stocks SET n = n + 1 WHERE id = 0")
+        client.execute_sql("INSERT INTO stock_writes VALUES (%s)", [operation.identifier])
+        if generator.random() < 0.2:
+            operation.values["difference"] = client.execute_sql(
+                "SELECT n - (SELECT count(*) FROM stock_writes) FROM stocks"
+            )[0][0]
+        client.commit_block()
+
+
+def check_stocks(record: Record) -> Iterator[str]:
+    """The row counts every committed block, and each holder sees all earlier ones."""
+    yield from check_writers(record, {"stock_writes": ("stock", "")})
+    write_count = len(record.get_rows("stock_writes"))
+    if (stock := record.get_rows("stocks")[0][0]) != write_count:
+        yield f"the stock is {stock} after {write_count} increments"
+    for block in record.select_operations("stock", outcome="ok"):
+        if block.values.get("difference", 0) != 0:
+            yield f"the stock differs from its writes in {block}"
+
+
 def check_tallies(record: Record) -> Iterator[str]:
     """Each increment takes effect once or aborts, and each statement reads one snapshot."""
     yield from check_writers(record, {"tally_writes": ("tally", "")})
@@ -137,5 +166,9 @@ def check_ordinals(record: Record) -> Iterator[str]:
             yield f"holders of lock {lock} have committed ordinal {ordinal} as {forms}"
 
 
-LOCKED_READ_WORKLOADS = {"ordinal": write_ordinal, "tally": increment_tally}
-LOCKED_READ_CHECKS = [check_ordinals, check_tallies]
+LOCKED_READ_WORKLOADS = {
+    "ordinal": write_ordinal,
+    "tally": increment_tally,
+    "stock": increment_stock,
+}
+LOCKED_READ_CHECKS = [check_ordinals, check_tallies, check_stocks]

@@ -91,7 +91,7 @@ MEAN_DELAYS = {
     "audit": 5,
     "create": 2,
 }
-CLIENT_COUNTS_PER_NODE = {"document": 4}
+CLIENT_COUNTS_PER_NODE = {"document": 4, "stock": 3}
 FAULT_COUNT_PER_UPGRADE = 3
 FEATURE_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl, "replay": load_trailer}
 FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA

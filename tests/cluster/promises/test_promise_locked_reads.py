@@ -9,6 +9,7 @@ from promise_locked_reads import (
     LOCKED_READ_CHECKS,
     LOCKED_READ_WORKLOADS,
     check_ordinals,
+    check_stocks,
     check_tallies,
 )
 from promise_run import record_run
@@ -32,3 +33,5 @@ def test_reads_under_locks_hold_under_faults(tmp_path: Path) -> None:
     identifier, key, value = record.get_rows("tally_writes")[0]
     record.get_rows("tally_writes")[0] = (identifier, key, value + 1)
     assert "as increment" in "".join(check_tallies(record))
+    record.get_rows("stocks")[0] = (0,)
+    assert "the stock is 0" in "".join(check_stocks(record))

@@ -298,6 +298,53 @@ TEST_F(LockServiceTest, TurnOfTheSequencerExpires) {
   EXPECT_EQ(waiter->state, LockState::granted);
 }
 
+class LockTransferTest : public LockServiceTest {
+ protected:
+  // Each requires and releases its request, and writes the row.
+  VerdictKind commit_holder(std::uint64_t token, std::vector<std::uint64_t> lost_numbers = {}) {
+    lost_numbers.push_back(holder->number);
+    return check_write({.key = "r"}, {.owner = {1, 1},
+                                      .required_numbers = std::move(lost_numbers),
+                                      .released_numbers = {holder->number},
+                                      .offered_transfers = {{successor->number, token}}});
+  }
+  VerdictKind commit_successor(std::uint64_t token) {
+    return check_write({.key = "r"}, {.owner = {1, 2},
+                                      .required_numbers = {successor->number},
+                                      .received_transfers = {{successor->number, token, "r"}}});
+  }
+
+  const Ticket holder = acquire_keys(east, "r", {{.owner_number = 1}});
+  const Ticket rival = acquire_keys(west, "r");
+  const Ticket successor =
+      acquire_keys(east, "r", {.request = {.owner_number = 2}, .transfer_key = "r"});
+};
+
+TEST_F(LockTransferTest, SuccessorPassesOthersOnlyWithinItsNodesTurn) {
+  EXPECT_EQ(east.reserve_successor("r", {}, /*may_pass_others=*/false), 0U);
+  EXPECT_EQ(east.reserve_successor("r", {}, /*may_pass_others=*/true), successor->number);
+  EXPECT_EQ(east.reserve_successor("r", {}, /*may_pass_others=*/true), 0U);
+}
+
+TEST_F(LockTransferTest, SuccessorCommitsOnlyAfterTheSubmissionThatItHasRead) {
+  EXPECT_EQ(commit_successor(7), VerdictKind::locked);
+  EXPECT_EQ(commit_holder(7), VerdictKind::commit);
+  std::string mutations;
+  append_mutation(mutations, {.key = "r"});
+  conflict_index.record(mutations, {1});
+  EXPECT_EQ(commit_successor(8), VerdictKind::locked);
+  EXPECT_EQ(commit_successor(7), VerdictKind::commit);
+}
+
+TEST_F(LockTransferTest, SuccessorOfARejectedCommitIsNextButMustReadAgain) {
+  EXPECT_EQ(commit_holder(7, {99}), VerdictKind::conflict);
+  east.release_lock(holder->number);
+  order_commands();
+  EXPECT_EQ(successor->state, LockState::granted);
+  EXPECT_EQ(rival->state, LockState::waiting);
+  EXPECT_EQ(commit_successor(7), VerdictKind::locked);
+}
+
 TEST_F(LockServiceTest, LocksOfAnAbsentNodeEndAfterTheirTimeouts) {
   const Ticket row = acquire_keys(east, "r");
   const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});

@@ -31,6 +31,14 @@ std::size_t estimate_encoded_size(std::span<const Value> values) {
   return size;
 }
 
+// A request has neither a preparation time nor the domains of parameters.
+bool is_encodable(const Portal& portal, std::size_t used_size) {
+  const CompiledStatement& statement = *portal.statement;
+  return statement.text.size() <= max_replay_size &&
+         used_size + estimate_encoded_size(portal.parameters) <= max_replay_size &&
+         !statement.literal_context && statement.plan->parameter_domains.empty();
+}
+
 }  // namespace
 
 ReplayLog::ReplayLog(StatementEnvironment& environment, ClientChannel& channel)
@@ -41,14 +49,10 @@ ReplayLog::~ReplayLog() = default;
 void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
                              absl::FunctionRef<ResultSummary()> run_query) {
   Transaction& transaction = *environment_.get_context().transaction;
-  const bool has_room =
-      entries_.size() < max_entry_count && portal.statement->text.size() <= max_replay_size &&
-      values_.size() + estimate_encoded_size(portal.parameters) <= max_replay_size;
-  // A request has neither a preparation time nor the domains of parameters.
-  const CommandId command = has_room && !portal.statement->literal_context &&
-                                    portal.statement->plan->parameter_domains.empty()
-                                ? transaction.begin_traced_command()
-                                : no_command;
+  const CommandId command =
+      entries_.size() < max_entry_count && is_encodable(portal, values_.size())
+          ? transaction.begin_traced_command()
+          : no_command;
   if (command == no_command) {
     run_query();
     return;
@@ -163,6 +167,32 @@ std::optional<EncodedBatch> ReplayLog::encode_batch(CommandId command) {
   return EncodedBatch{*std::move(encoded), entry->batch->encode_rows()};
 }
 
+std::string ReplayLog::encode_settings(const Settings& settings) const {
+  const Oid database_key = get_database_key(environment_.get_context().database_oid);
+  return encode(settings.session_role_oid, settings.role_oid, settings.values) +
+         (database_key != 0 ? encode(database_key) : "");
+}
+
+std::optional<std::string> ReplayLog::encode_portal(const Portal& portal,
+                                                    ResultSummary result) const {
+  if (!is_encodable(portal, 0)) {
+    return std::nullopt;
+  }
+  std::string parameters;
+  for (const Value& value : portal.parameters) {
+    append_stored_value(parameters, value);
+  }
+  const std::string settings = encode_settings(environment_.get_settings());
+  const EvaluationContext& evaluation = environment_.get_evaluation();
+  return encode(ReplayHeader{environment_.get_catalog().get_version(), evaluation.transaction_time},
+                ReplayedStatement{.settings = settings,
+                                  .text = portal.statement->text,
+                                  .parameter_types = portal.statement->plan->parameter_types,
+                                  .parameters = parameters,
+                                  .statement_time = evaluation.statement_time,
+                                  .received_result = result});
+}
+
 std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands,
                                                      CommandId first_replaceable_command,
                                                      bool is_batch) {
@@ -192,12 +222,10 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
         encoded.size() > max_replay_size) {
       return std::nullopt;
     }
-    const Oid database_key = get_database_key(environment_.get_context().database_oid);
     const std::string changed_settings =
         std::exchange(settings, entry.settings.get()) == entry.settings.get()
             ? std::string()
-            : encode(settings->session_role_oid, settings->role_oid, settings->values) +
-                  (database_key != 0 ? encode(database_key) : "");
+            : encode_settings(*settings);
     encoder(ReplayedStatement{
         .settings = changed_settings,
         .text = entry.statement->text,

@@ -53,6 +53,9 @@ class ReplayLog final : public CommandEncoder {
   std::optional<std::string> encode_with_result(CommandId command) {
     return encode_entries({command}, command + 1);
   }
+  // Encodes the running `portal`, which has no volatile call, with `result` as received.
+  [[nodiscard]] std::optional<std::string> encode_portal(const Portal& portal,
+                                                         ResultSummary result) const;
   // Replaces the buffered results of the commands that were encoded last. Throws ConflictError if
   // the replay has written nothing after all.
   void replace_output(std::string_view replay_result);
@@ -79,6 +82,7 @@ class ReplayLog final : public CommandEncoder {
     std::unique_ptr<BatchRecorder> batch;
   };
 
+  [[nodiscard]] std::string encode_settings(const Settings& settings) const;
   // The results of the commands below `first_replaceable_command` count as received.
   std::optional<std::string> encode_entries(const CommandList& commands,
                                             CommandId first_replaceable_command,

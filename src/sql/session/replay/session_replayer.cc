@@ -13,6 +13,20 @@ bool SessionReplayer::replay_command(Transaction& replay, CommandId command) {
     return false;
   }
   const std::optional<std::string> encoded = session_.replay_log.encode_with_result(command);
+  return encoded && run_commands(replay, *encoded);
+}
+
+StatementRerun SessionReplayer::make_update_rerun(const Portal& portal) {
+  std::optional<std::string> encoded = session_.replay_log.encode_portal(portal, {.row_count = 1});
+  if (!encoded || session_.environment.has_temporary_schema()) {
+    return nullptr;
+  }
+  return [this, commands = *std::move(encoded)](Transaction& replay) {
+    return run_commands(replay, commands);
+  };
+}
+
+bool SessionReplayer::run_commands(Transaction& replay, std::string_view encoded_commands) {
   bool is_interrupted = false;
   const auto check_budget = [&] {
     check_time_slice();
@@ -21,8 +35,9 @@ bool SessionReplayer::replay_command(Transaction& replay, CommandId command) {
     is_interrupted = false;
   };
   try {
-    return encoded && StatementReplayer(session_.environment.get_engine())
-                          .execute_commands(replay, *encoded, latest_cluster_version, check_budget);
+    return StatementReplayer(session_.environment.get_engine())
+        .execute_commands(replay, encoded_commands, latest_cluster_version, check_budget)
+        .has_value();
   } catch (const std::exception&) {
     if (is_interrupted) {
       throw;

@@ -10,6 +10,7 @@
 #include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepared/statement_types.h"
+#include "sql/session/statements/point_writes.h"
 #include "sql/types/scoped_assignment.h"
 #include "transaction/locks/transaction_locks.h"
 
@@ -36,6 +37,17 @@ void take_current_snapshot(bool is_for_write, const std::exception_ptr& schema_e
       throw;
     }
     std::rethrow_exception(schema_error);
+  }
+}
+
+// Only a point write may run before the block's predecessors are stable. `statement` may be null.
+void resolve_pending_updates(SessionState& session, const CompiledStatement* statement) {
+  Transaction* attempt = session.transaction.find_attempt();
+  if (attempt != nullptr && attempt->get_locks().get_transfers().has_pending_updates() &&
+      !attempt->is_in_statement() &&
+      (statement == nullptr || classify_point_write(*statement) == PointWriteKind::none))
+      [[unlikely]] {
+    attempt->get_locks().get_transfers().resolve_updates();
   }
 }
 
@@ -439,6 +451,7 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
 }
 
 void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
+  resolve_pending_updates(session, nullptr);
   session.transaction.open_attempt({.is_for_write = is_for_write});
   FrameRunner(session, is_for_write, nullptr).run_action(action);
 }
@@ -470,6 +483,7 @@ void run_portal_frame(SessionState& session, Portal& portal, bool is_opening,
                                                       !session.transaction.is_read_only())) &&
                             !portal.has_produced_rows();
   portal.has_failed = true;
+  resolve_pending_updates(session, &statement);
   session.transaction.open_attempt(
       {.is_for_write = is_for_write,
        .has_view = portal.view && portal.view->is_valid(),

@@ -20,6 +20,7 @@
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/routines/procedure_commands.h"
 #include "sql/session/settings/setting_commands.h"
+#include "sql/session/statements/point_writes.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/scoped_assignment.h"
 
@@ -224,6 +225,18 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
         session.environment.get_settings().get_isolation_level() != IsolationLevel::serializable) {
       session.transaction.record_search(portal.compute_fingerprint());
     }
+    TransactionLocks& locks = context.transaction->get_locks();
+    const PointWriteKind kind = context.transaction->is_speculating()
+                                    ? classify_point_write(*portal.statement)
+                                    : PointWriteKind::none;
+    // The statement has been planned again.
+    if (kind == PointWriteKind::none && locks.get_transfers().has_pending_updates()) [[unlikely]] {
+      context.transaction->require_retry(RetryReason::changed_rows);
+    }
+    const auto make_rerun = [&] { return session.replayer.make_update_rerun(portal); };
+    const RerunFactory rerun_factory = make_rerun;
+    const ScopedAssignment point_update(
+        locks.point_update, kind == PointWriteKind::silent_update ? &rerun_factory : nullptr);
     session.replay_log.record_query(portal, max_row_count, [&] {
       if (!portal.execution) {
         portal.execution.emplace(portal.statement->plan, portal.parameters, context);
