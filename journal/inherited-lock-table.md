@@ -45,6 +45,11 @@ locked. The new sequencer's own failure detector need not have suspected the old
 epoch, so the opening view can still list it. Now a node's inherited locks end as soon as it leaves
 the view, unless it has promised the new epoch.
 
+Its waiting requests at first ended too, so a pause of the sequencer gave 40001 to blocks that held nothing. They now queue again.
+
+Some 40001s under faults named a changed row, although that row was locked. The lock had ended with a paused node, and
+revalidation met the next holder's write before the sequencer saw the claim. The error now names the lock.
+
 ## Checks
 
 The simulator's blocks now take up to three locks in any order, and commit with the production

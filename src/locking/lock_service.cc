@@ -113,6 +113,7 @@ void LockService::remove_locks_of_unavailable_nodes() {
   std::erase_if(lag_start_times_,
                 [this](const auto& entry) { return !members_.contains(entry.first); });
   const auto previous_start_times = std::exchange(absence_start_times_, {});
+  std::vector<LockId> withdrawn_ids;
   std::vector<LockId> lost_ids;
   for (const auto& [id, lock] : table_.get_queues().get_locks()) {
     if (lock.request.is_sequencer_turn()) {
@@ -131,10 +132,19 @@ void LockService::remove_locks_of_unavailable_nodes() {
     const auto previous = previous_start_times.find(boot);
     const MonotonicTime start_time = absence_start_times_[boot] =
         previous == previous_start_times.end() ? current_time_ : previous->second;
-    if ((unconfirmed_boots_.contains(boot) && !(is_advisory && lock.is_granted())) ||
-        current_time_ - start_time >= (is_advisory ? advisory_absence_timeout : absence_timeout)) {
+    const bool is_unconfirmed = unconfirmed_boots_.contains(boot);
+    if (is_unconfirmed && !lock.is_granted()) {
+      withdrawn_ids.push_back(id);
+    } else if ((is_unconfirmed && !is_advisory) ||
+               current_time_ - start_time >=
+                   (is_advisory ? advisory_absence_timeout : absence_timeout)) {
       lost_ids.push_back(id);
     }
+  }
+  // A complete report omits these events, so a node that returns submits the requests again.
+  for (const LockId id : withdrawn_ids) {
+    table_.remove_lock(id, LockState::submitted);
+    is_listing_due_ = true;
   }
   for (const LockId id : lost_ids) {
     table_.remove_lock(id, LockState::lost);
@@ -146,6 +156,7 @@ void LockService::execute_command(std::string_view payload, BootId boot,
   LockCommand command = decode_lock_command(payload);
   // Only a synced node submits, and its heartbeat may say so later.
   set_lagging(boot, false);
+  record_promise(boot);
   if (auto* acquisition = std::get_if<LockAcquisition>(&command)) {
     acquire_lock(std::move(*acquisition), boot, conflict_index);
   } else if (const auto* release = std::get_if<LockRelease>(&command)) {

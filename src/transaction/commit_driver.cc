@@ -218,6 +218,8 @@ class CommitDriver {
       // A deadlock has its own error.
       locks_.wait_for_grants();
     }
+    // Such a loss is the cause of any change of a locked row.
+    locks_.throw_if_lock_lost();
     ConflictError conflict(std::move(outcome.verdict.conflicting_key),
                            outcome.verdict.winning_sequence_number,
                            workspace_.snapshot->get_sequence_number());

@@ -204,6 +204,19 @@ TEST_F(LockServiceTest, RowLocksOfANodeThatLeavesWithoutAPromiseEndAtOnce) {
   EXPECT_EQ(waiter->state, LockState::granted);
 }
 
+TEST_F(LockServiceTest, WaitingRequestOfAReplacedSequencerQueuesAgain) {
+  const Ticket holder = acquire_keys(west, "r");
+  const Ticket waiter = acquire_keys(east, "r");
+  open_epoch(west.list_logged_locks());
+  service->set_members({{BootId{2}, "west"}});
+  advance_clock(1ms);
+  EXPECT_EQ(west.list_locks().size(), 1U);
+  order_commands();
+  west.release_lock(holder->number);
+  order_commands();
+  EXPECT_EQ(waiter->state, LockState::granted);
+}
+
 TEST_F(LockServiceTest, StoredLocksSupersedeACopyThatLacksTheirReport) {
   const Ticket holder = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
   const Ticket waiter = acquire_keys(west, "a", {{.kind = LockKind::advisory}});
