@@ -19,7 +19,8 @@ A staged transaction has three attempts, and its lock came after four losses unl
 
 ## The budget
 
-The sequencer adds up the time that refused commits and explicit requests wait for the lock. The origin could count the waiters in its copy of the table,
+The sequencer adds up the time that other requests wait in the lock's queues. I first counted refused commits, which charged one writer three times, and
+went on charging it after its `lock_timeout`: independent testing saw the budget end after 2.6 s. The origin could count the waiters in its copy of the table,
 but its statement may be busy or paused, and parked replays are in no report. Each lock of a transaction gets half of what remains of 120 s, so no node
 needs to learn what the earlier ones have used.
 

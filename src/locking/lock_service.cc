@@ -92,7 +92,7 @@ void LockService::advance_clock(MonotonicTime current_time) {
   while (!deadlines_.empty() && deadlines_.begin()->first <= current_time) {
     table_.remove_lock(deadlines_.extract(deadlines_.begin()).value().second, LockState::lost);
   }
-  for (const LockId id : wait_budgets_.advance_clock(table_.get_queues(), current_time)) {
+  for (const LockId id : wait_budgets_.advance_clock(current_time)) {
     table_.remove_lock(id, LockState::over_budget);
   }
   if (current_time >= next_membership_check_time_) {
@@ -183,15 +183,6 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
   if (request.intervals.empty()) {
     table_.refuse_lock(request.id, LockState::unavailable);
     return;
-  }
-  // A commit has counted as a waiter since its refusal.
-  for (std::size_t index = 0; request.is_explicit() && index < request.intervals.size() &&
-                              acquisition.policy == LockWaitPolicy::wait;
-       ++index) {
-    if (wait_budgets_.record_waiter(queues, request.intervals[index].get_range(),
-                                    request.get_mode(index), request.get_owner())) {
-      break;
-    }
   }
   const auto member = members_.find(boot);
   request.boot = boot;
@@ -312,10 +303,6 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
   if (verdict.kind == VerdictKind::commit) {
     verdict = check_commit(claim, read_set, mutations, spans);
   }
-  if (verdict.kind == VerdictKind::locked && !verdict.conflicting_key.empty()) {
-    wait_budgets_.record_waiter(table_.get_queues(), {verdict.conflicting_key, {}},
-                                LockMode::removal, claim.owner);
-  }
   std::vector<std::pair<LockId, std::uint64_t>> successors;
   for (const LockTransfer& transfer : claim.offered_transfers) {
     if (const LockId id{claim.owner.client, transfer.number}; table_.prefer_lock(id)) {
@@ -391,10 +378,10 @@ LockEffects LockService::take_effects() {
     const QueuedLock* lock = queues.find_lock(event.id);
     if (event.state == LockState::granted && lock != nullptr && lock->request.has_lifetime()) {
       deadlines_.emplace(current_time_ + lock->request.lifetime, event.id);
-      wait_budgets_.record_grant(lock->request);
     } else if (event.state > LockState::granted) {
       transfer_tokens_.erase(event.id);
     }
+    wait_budgets_.handle_event(queues, event);
   }
   handle_turn_events(report.events);
   std::string mutations = update_stored_locks(report.events);

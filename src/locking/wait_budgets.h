@@ -8,21 +8,19 @@
 
 namespace quorate {
 
-// Sums the time that others wait for each granted request with a LockRequest::wait_budget. A waiter
-// counts until the request ends. Performs no I/O and reads no clock. Not thread-safe.
+// Sums the time that other requests wait for each granted one with a LockRequest::wait_budget. A
+// refused commit waits as a probe, a turn or a parked replay. Performs no I/O and reads no clock.
+// Not thread-safe.
 class WaitBudgets {
  public:
   // Any holder needs a few round trips, however many wait for it.
   static constexpr Duration min_hold_duration = std::chrono::milliseconds(100);
 
-  void record_grant(const LockRequest& request);
-  // `owner` has begun to wait with `mode` for `range`, whose empty end selects one key. Returns
-  // whether a budget is charged for that.
-  bool record_waiter(const LockQueues& queues, KeyRange range, LockMode mode, LockId owner);
+  // Call with each event of the table, in order. `queues` may have later changes too.
+  void handle_event(const LockQueues& queues, const LockEvent& event);
   // Returns the requests that have used up their budgets. Precondition: current_time never
   // decreases.
-  [[nodiscard]] std::vector<LockId> advance_clock(const LockQueues& queues,
-                                                  MonotonicTime current_time);
+  [[nodiscard]] std::vector<LockId> advance_clock(MonotonicTime current_time);
 
  private:
   struct Account {
@@ -31,8 +29,12 @@ class WaitBudgets {
     std::int64_t waiter_count = 0;
   };
 
+  void add_waiter(const LockQueues& queues, const LockRequest& waiter);
+
   MonotonicTime current_time_;
   std::map<LockId, Account> accounts_;
+  // For each waiting request that is counted, the holder that is charged.
+  std::map<LockId, LockId> charged_ids_;
 };
 
 }  // namespace quorate

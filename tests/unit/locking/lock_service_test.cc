@@ -107,9 +107,13 @@ TEST_F(LockServiceTest, LockEndsOnceItsWaitersHaveUsedItsBudget) {
   const Ticket holder = acquire_keys(
       east, "abc", {{.kind = LockKind::shared_retry, .lifetime = 60s, .wait_budget = 4s}});
   advance_clock(30s);
-  EXPECT_EQ(check_write({.key = "z"}), VerdictKind::commit);
   EXPECT_EQ(check_write({.key = "a"}), VerdictKind::locked);
+  const Ticket departed = acquire_keys(west, "a", {{.kind = LockKind::probe}});
   advance_clock(1s);
+  west.release_lock(departed->number);
+  order_commands();
+  advance_clock(10s);
+  const Ticket probe = acquire_keys(west, "a", {{.kind = LockKind::probe}});
   const Ticket waiter = acquire_keys(west, "bc");
   advance_clock(1500ms);
   EXPECT_EQ(holder->state, LockState::granted);
@@ -145,7 +149,7 @@ TEST_F(LockServiceTest, OnlyOneWideTurnPrecedesTheWaitingRequests) {
 TEST_F(LockServiceTest, ShortHolderKeepsItsLockBeyondItsBudget) {
   const Ticket holder = acquire_keys(
       east, "a", {{.kind = LockKind::shared_retry, .lifetime = 60s, .wait_budget = 1ms}});
-  EXPECT_EQ(check_write({.key = "a"}), VerdictKind::locked);
+  const Ticket waiter = acquire_keys(west, "a");
   advance_clock(WaitBudgets::min_hold_duration - 1ms);
   EXPECT_EQ(holder->state, LockState::granted);
   advance_clock(1ms);
