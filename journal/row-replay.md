@@ -34,3 +34,36 @@ the queues of 2,600 other rows meanwhile, and so lengthened the next batch's wai
 
 A batch now follows only the current holders, unless another batch is queued, so that a series of them starves nobody. After its timeout it does not run at all: its
 origin waits for the holder, and takes no turn of its own.
+
+## Planted bugs
+
+`test_mixed_history.py` is the checker: concurrent triggers, batches, locking blocks and reports, two killed sequencers, and a serial execution on PostgreSQL in the order of
+the change feed. Each rule was removed in turn. The table counts one run of the checker and of the targeted tests.
+
+| Rule removed | The checker fails | A targeted test fails |
+|---|---|---|
+| A row's reads are certified or repeated | Yes | Yes |
+| The source's reads are certified | No | Yes |
+| Replayed and retained parts share no written key | Yes | Yes |
+| A row's feed records are replaced with it | Yes | No |
+| A table's description is kept | No | Yes, after a test was added |
+| An event keeps its row | Yes | Yes |
+| The results of replayed rows replace the first ones | Yes | Yes |
+| No subquery above the input; no cascade | No | Yes, each |
+| No statement trigger | No | Yes, after a test was added |
+| A replay fires triggers | Yes | Yes |
+| A routine's other effects keep it on its origin | Not recorded | Yes |
+| A report follows a barrier | No, its nodes hardly lag | Yes |
+| A report changes no permanent table, and no other permanent object | No | Yes, each |
+| A row that reads another's write joins its group | No | No. The sequencer's own test then declines the request |
+
+Independent testing found one more rule. The replayed rows shared one record of volatile calls, so a row could take another's `nextval`, while retained rows kept their
+`currval`. Each row must now make exactly its own calls.
+
+## Open
+
+- A statement that scans a range of its target is no batch. It restarts under a [lock with a budget](bulk-locks.md). The origin could send each scanned row as an input, and the gaps between them as certified ranges.
+- Nor is a staged one, so an update of a million busy rows gets 40001. Rounds on the origin would shrink the changed rows, but the fragments are immutable and take seconds to replicate. The last
+  entry would have to carry rows that override them at the same sequence number, which the storage cannot do.
+- The simulator has no batches.
+- A batch's trace and inputs, at most 1 MiB each, are outside the memory account, like its read-set.

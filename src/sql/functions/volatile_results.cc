@@ -34,6 +34,9 @@ Value VolatileCallPlayer::call_function(const FunctionCall& call) {
     throw_sql_error(SqlState::serialization_failure, "the first execution did not call {}() here",
                     call.function.definition->name);
   }
+  if (check_call) {
+    check_call();
+  }
   remaining_calls_.remove_prefix(digest.size());
   return read_stored_value(remaining_calls_);
 }

@@ -43,6 +43,9 @@ class VolatileCallPlayer final : public VolatileCallHandler {
   Value call_function(const FunctionCall& call) override;
   [[nodiscard]] bool has_remaining_calls() const { return !remaining_calls_.empty(); }
 
+  // Optional. Precedes each answer, and may throw.
+  std::function<void()> check_call;
+
  private:
   std::string_view remaining_calls_;
   ReplacingRoleReader get_role_;

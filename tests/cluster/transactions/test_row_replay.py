@@ -146,6 +146,45 @@ def test_replayed_row_keeps_its_volatile_results(database):
     ]
 
 
+def test_volatile_result_moves_to_no_other_row(database):
+    """Each row with a total of 1 starts a group, and the others join that of their predecessor."""
+    database.other.execute("UPDATE parcels SET total = 1 WHERE id IN (1, 7, 12)")
+    database.other.execute("UPDATE parcels SET total = -1 WHERE id = 20")
+    database.run_beside_change(
+        f"""UPDATE parcels
+            SET note = CASE total WHEN 1 THEN nextval('runs') ELSE currval('runs') END
+            {JOINED} AND total >= 0""",
+        "UPDATE parcels SET total = -total WHERE id IN (7, 20)",
+    )
+    assert database.fetch_rows(
+        "SELECT min(id) FROM parcels WHERE note IS NOT NULL GROUP BY note ORDER BY 1"
+    ) == [(1,), (12,), (20,)]
+
+
+def test_statement_trigger_fires_once(database):
+    database.other.execute("CREATE TABLE firings ()")
+    database.create_trigger(
+        "AFTER UPDATE ON parcels", "INSERT INTO firings DEFAULT VALUES", level="STATEMENT"
+    )
+    assert database.run_beside_change(INCREMENT)[0].sqlstate == SUCCESS
+    assert database.fetch_rows("SELECT count(*) FROM firings") == [(1,)]
+
+
+def test_feed_describes_table_although_first_row_is_replayed(database):
+    name = database.name
+    database.other.execute(f"SELECT pg_create_logical_replication_slot('{name}', 'test_decoding')")
+    database.client.execute("SET quorate.force_retry = rows")
+    database.client.execute("UPDATE parcels SET total = 1 WHERE id IN (1, 2)")
+    changes = database.fetch_rows(
+        f"SELECT data FROM pg_logical_slot_get_changes('{name}', NULL, NULL)"
+    )
+    database.other.execute(f"SELECT pg_drop_replication_slot('{name}')")
+    assert sorted(data.split()[3] for (data,) in changes if data.startswith("table")) == [
+        "id[integer]:1",
+        "id[integer]:2",
+    ]
+
+
 @pytest.mark.parametrize(
     ("statement", "change", "query", "expected"),
     [

@@ -1,7 +1,7 @@
 #include "sql/session/replay/batch_rows.h"
 
 #include <algorithm>
-#include <iterator>
+#include <tuple>
 
 #include "common/assert.h"
 #include "sql/routines/replay_eligibility.h"
@@ -108,9 +108,18 @@ std::string BatchRecorder::merge_results(std::string_view replayed_results) cons
   return encode(ReplayedResult{row_count, rows});
 }
 
-BatchPlayer::BatchPlayer(Decoder& decoder) {
+BatchPlayer::BatchPlayer(Decoder& decoder, CommandTrace& trace) : trace_(trace) {
+  std::vector<std::tuple<std::uint32_t, BatchRowId, std::string_view>> calls;
   for (decoder(plan_digest_); !decoder.is_at_end();) {
     decoder(rows_.emplace_back());
+    for (const auto& [index, record] : rows_.back().volatile_calls) {
+      calls.emplace_back(index, rows_.back().number, record);
+    }
+  }
+  std::ranges::sort(calls);
+  for (const auto& [index, row, record] : calls) {
+    calling_rows_.push_back(row);
+    volatile_calls_.append(record);
   }
 }
 
@@ -123,8 +132,10 @@ bool BatchPlayer::begin_batch(const BatchPlan* plan) {
 
 bool BatchPlayer::read_input(std::span<Value> values, absl::FunctionRef<bool()> /*read_row*/) {
   if (results_.size() == rows_.size()) {
+    trace_.select_batch_row(no_batch_row);
     return false;
   }
+  trace_.select_batch_row(rows_[results_.size()].number);
   std::string_view input = rows_[results_.size()].input;
   std::ranges::generate(values, [&input] { return read_stored_value(input); });
   results_.emplace_back();
@@ -136,17 +147,10 @@ void BatchPlayer::record_result(std::span<const Value> values) {
   append_values(results_.back().rows, values);
 }
 
-std::string BatchPlayer::join_volatile_calls() const {
-  std::vector<ReplayedRow::VolatileCall> calls;
-  for (const ReplayedRow& row : rows_) {
-    std::ranges::copy(row.volatile_calls, std::back_inserter(calls));
+void BatchPlayer::check_volatile_call() {
+  if (calling_rows_.at(answered_call_count_++) != trace_.get_batch_row()) {
+    decline_replay("a volatile call of another row");
   }
-  std::ranges::sort(calls, {}, &ReplayedRow::VolatileCall::index);
-  std::string records;
-  for (const ReplayedRow::VolatileCall& call : calls) {
-    records.append(call.record);
-  }
-  return records;
 }
 
 std::string BatchPlayer::encode_results() const {

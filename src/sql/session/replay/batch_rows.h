@@ -62,8 +62,9 @@ class BatchRecorder final : public BatchHandler {
 // Supplies the rows of a request to the sequencer's execution. Not thread-safe.
 class BatchPlayer final : public BatchHandler {
  public:
-  // Consumes the rest of `decoder`, whose bytes must outlive the player. Throws DecodeError.
-  explicit BatchPlayer(Decoder& decoder);
+  // Consumes the rest of `decoder`. Its bytes and `trace` must outlive the player. Throws
+  // DecodeError.
+  BatchPlayer(Decoder& decoder, CommandTrace& trace);
 
   [[nodiscard]] bool is_replay() const override { return true; }
   // Declines the replay if the origin has run another plan.
@@ -74,7 +75,10 @@ class BatchPlayer final : public BatchHandler {
 
   [[nodiscard]] bool has_rows() const { return !rows_.empty(); }
   // Those of the rows, in their first order.
-  [[nodiscard]] std::string join_volatile_calls() const;
+  [[nodiscard]] std::string_view get_volatile_calls() const { return volatile_calls_; }
+  // Declines the replay unless the next of those belongs to the current row. Retained rows may
+  // depend on which row has made it, as currval() does.
+  void check_volatile_call();
   [[nodiscard]] std::string encode_results() const;
 
  private:
@@ -83,8 +87,13 @@ class BatchPlayer final : public BatchHandler {
     std::string rows;
   };
 
+  CommandTrace& trace_;
   std::uint64_t plan_digest_ = 0;
   std::vector<ReplayedRow> rows_;
+  std::string volatile_calls_;
+  // The row of each of those.
+  std::vector<BatchRowId> calling_rows_;
+  std::size_t answered_call_count_ = 0;
   // One for each row that has been read.
   std::vector<RowResult> results_;
 };

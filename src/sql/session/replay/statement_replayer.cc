@@ -67,6 +67,7 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
   Execution execution(plan, parameters, environment.get_context());
   if (batch != nullptr) {
     execution.set_batch_handler(*batch);
+    player.check_call = [batch] { batch->check_volatile_call(); };
   }
   ResultSummary summary;
   std::string rows;
@@ -123,14 +124,12 @@ std::optional<std::string> StatementReplayer::execute_commands(
   for (ReplayedStatement statement; !decoder.is_at_end();) {
     decoder(statement);
     std::optional<BatchPlayer> batch;
-    std::string batch_calls;
     if (statement.text == batch_text) {
       decoder(statement);
-      if (!batch.emplace(decoder).has_rows()) {
+      if (!batch.emplace(decoder, transaction.get_trace()).has_rows()) {
         return results;
       }
-      batch_calls = batch->join_volatile_calls();
-      statement.volatile_calls = batch_calls;
+      statement.volatile_calls = batch->get_volatile_calls();
     }
     if (statement.text == immediate_constraints_text) {
       environment->get_schema().savepoint_state.constraint_timing = {.defers_all = false};
