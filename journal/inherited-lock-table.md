@@ -50,6 +50,10 @@ Its waiting requests at first ended too, so a pause of the sequencer gave 40001 
 Some 40001s under faults named a changed row, although that row was locked. The lock had ended with a paused node, and
 revalidation met the next holder's write before the sequencer saw the claim. The error now names the lock.
 
+## Measurements
+
+The same blocks on five nodes, with 100 clients and SIGTERM to the sequencer: none of about 5,000 failed, in one run of 6 s.
+
 ## Checks
 
 The simulator's blocks now take up to three locks in any order, and commit with the production

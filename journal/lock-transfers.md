@@ -53,6 +53,9 @@ An increment that is followed by a cold update and an insert gave 300 in central
 With [early grants](early-grants.md), pgbench at scale 10 gave 138 and 139 a second with 5 clients, and 896 and 888 with 100, at a load average of about 40. PostgreSQL
 gave 134, 135, 293 and 303 in alternating runs of 3 s. `tpcc` with 10 warehouses gave 101 and 239, against 120 and 174, in one run. These do not separate the two changes.
 
+With 200 clients, one run at a load average of 45 gave 392 in central, 502 in east and 590 from all sites, against 2,900 and 1,900 in a simulation without processor time. A chain is
+sequential, and each link has three wake-ups and a client's round trip. The likely limit is that a turn of 10 ms has room for only about 14 links; that was not measured.
+
 A block that arrives after its node's last commit was submitted gets no offer. Keeping that offer open would remove the round trip between two chains.
 
 ## Checks

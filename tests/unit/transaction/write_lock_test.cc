@@ -36,7 +36,9 @@ class WriteLockTest : public testing::Test {
     dependencies.declare_index("i", IndexLocking::no_keys);
     return dependencies;
   }
-  WriteLockResult lock_writes() { return block->get_locks().lock_statement_writes(); }
+  WriteLockResult lock_writes() {
+    return block->get_locks().lock_statement_writes(StatementValidation::always);
+  }
 
   LocalDatabase database;
   TransactionManager& manager = database.get_transaction_manager();
