@@ -198,9 +198,6 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_value("quorate_abandoned_compiled_requests_total",
                     "Requests that began on the fast path, and were repeated on the general one",
                     report.engine.abandoned_request_count);
-  metrics.add_value("quorate_detached_commits_total",
-                    "Commits that released their transaction's memory at the submission",
-                    report.engine.detached_commit_count);
   metrics.add_value("quorate_implicit_locks_total",
                     "Locks requested for transactions that kept losing",
                     report.transactions.implicit_lock_count);

@@ -8,7 +8,6 @@
 #include "common/random.h"
 #include "runtime/submission_time.h"
 #include "transaction/commit/commit_protocol.h"
-#include "transaction/commit/detached_commit.h"
 #include "transaction/commit/fragment_pipeline.h"
 #include "transaction/commit/revalidator.h"
 #include "transaction/interruptible_wait.h"
@@ -49,7 +48,6 @@ class CommitDriver {
         workspace_(transaction),
         client_(transaction.client),
         locks_(locks),
-        detached_commit_(options.detached_commit),
         staging_(choose_staging(transaction)),
         protocol_(workspace_, services_.hot_keys, options, staging_) {}
   CommitDriver(const CommitDriver&) = delete;
@@ -118,13 +116,6 @@ class CommitDriver {
     }
     const bool has_claim =
         locks_.attach_claim(action.write_set.read_set, action.write_set.is_staged);
-    if (detached_commit_ != nullptr && !has_submitted_ && !has_claim && !staging_ && !permit_ &&
-        workspace_.trace.find_batch() == no_command) {
-      detached_commit_->assign_write_set(services_, std::move(action.write_set),
-                                         *workspace_.snapshot, submission_time_);
-      result_.emplace();
-      return;
-    }
     await_commit(has_claim, [&](OutcomeCallback callback) {
       std::move(withdraw_commit).Cancel();
       services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
@@ -236,7 +227,6 @@ class CommitDriver {
   Workspace& workspace_;
   TransactionClient* client_;
   TransactionLocks& locks_;
-  DetachedCommit* detached_commit_;
   const MonotonicTime submission_time_ = SystemClock().get_monotonic_time();
   const std::optional<StagingOptions> staging_;
   CommitProtocol protocol_;

@@ -17,7 +17,6 @@
 
 namespace quorate {
 
-class DetachedCommit;
 class LocalReplayer;
 class SessionLocks;
 class Snapshot;
@@ -235,9 +234,6 @@ struct CommitOptions {
   // Otherwise a staged commit that keeps meeting writes between its keys gets ConflictError,
   // instead of making their writers wait.
   bool may_lock_keys = true;
-  // If set, and the commit begins with one small write-set that has no batch and claims no lock,
-  // commit() only assigns that to it, and returns an empty result. The caller completes the commit.
-  DetachedCommit* detached_commit = nullptr;
 };
 
 struct CommitResult {

@@ -19,7 +19,6 @@ Call = Sequence[object]
 
 COMPILED_METRIC = "quorate_compiled_requests_total"
 ABANDONED_METRIC = "quorate_abandoned_compiled_requests_total"
-DETACHED_METRIC = "quorate_detached_commits_total"
 
 
 def list_sqlstates(replies: Sequence[str]) -> list[str]:

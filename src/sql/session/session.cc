@@ -366,7 +366,7 @@ void Session::commit_implicit_transaction() {
     // The portal ends with the transaction. Its memory will be out of the cache after the wait.
     session.portals.close_portal("");
     session.replay_log.prefetch_entries();
-    commit_transaction(session, /*ends_request=*/true);
+    commit_transaction(session);
   }
 }
 

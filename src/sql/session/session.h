@@ -120,7 +120,7 @@ class Session {
   // Sync: commits the implicit transaction.
   void commit_implicit_transaction();
 
-  // From now on, a Sync or Query may return with has_detached_commit(), before its commit. The
+  // From now on, a compiled request may end with has_detached_commit(), before its commit. The
   // caller then submits that, and ends its fiber without suspending it. In a fiber that
   // `continuation` starts, finish_detached_commit() completes the message, and throws as it would.
   void allow_detached_commits();

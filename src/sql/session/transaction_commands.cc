@@ -4,7 +4,6 @@
 #include "sql/ddl/transient_routines.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/audit/audit_events.h"
-#include "sql/session/compiled/detached_commits.h"
 #include "sql/session/notifications/session_listener.h"
 #include "sql/session/portals/cursor_commands.h"
 #include "sql/session/prepared/statement_types.h"
@@ -136,7 +135,7 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
 
 }  // namespace
 
-void commit_transaction(SessionState& session, bool ends_request) {
+void commit_transaction(SessionState& session) {
   try {
     if (Transaction* attempt = session.transaction.find_attempt();
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
@@ -166,21 +165,15 @@ void commit_transaction(SessionState& session, bool ends_request) {
     uncertify_report_source(session);
     const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
                                         find_routine_lock_timeout(session));
-    CommitOptions options{prepare_commit(session), &session.replay_log,
-                          session.monitor.get_remaining_time()};
-    if (ends_request && can_detach_commit(session, options.replay_policy)) {
-      options.detached_commit = &session.detached_commit;
-    }
-    if (const auto replay_result = session.transaction.commit_attempt(options)) {
+    if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
+            {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {
       session.replay_log.replace_output(*replay_result);
     }
   } catch (...) {
     roll_back_transaction(session);
     throw;
   }
-  if (!session.detached_commit.is_pending()) {
-    finish_committed_transaction(session);
-  }
+  finish_committed_transaction(session);
 }
 
 void finish_committed_transaction(SessionState& session) {

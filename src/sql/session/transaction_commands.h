@@ -8,9 +8,9 @@ struct PgQuery__TransactionStmt;
 
 namespace quorate::sql {
 
-// Ends the transaction, also if it throws. With `ends_request`, it may instead leave
-// session.detached_commit pending, whose success finish_committed_transaction() follows.
-void commit_transaction(SessionState& session, bool ends_request = false);
+// Ends the transaction, also if it throws.
+void commit_transaction(SessionState& session);
+// Its last step, for a transaction that has committed without it.
 void finish_committed_transaction(SessionState& session);
 void roll_back_transaction(SessionState& session);
 

@@ -22,7 +22,7 @@ class DetachedCommit final : private PolledWait {
   DetachedCommit& operator=(const DetachedCommit&) = delete;
   ~DetachedCommit();
 
-  // For Transaction::commit(). See CommitOptions::detached_commit.
+  // For DirectWorkspace.
   void assign_write_set(TransactionServices& services, WriteSet write_set, const Snapshot& snapshot,
                         MonotonicTime start_time);
   // From assign_write_set() until finish_commit().

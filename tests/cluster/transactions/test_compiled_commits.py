@@ -7,11 +7,10 @@ from cluster import wait_until
 from prepared_client import (
     ABANDONED_METRIC,
     COMPILED_METRIC,
-    DETACHED_METRIC,
     PreparedClient,
     list_sqlstates,
 )
-from wire_client import make_query
+from wire_client import make_close, make_query
 
 SCHEMA = """
     DROP SCHEMA public CASCADE; CREATE SCHEMA public;
@@ -182,13 +181,16 @@ def test_detached_commit_waits_for_row_lock(sessions, is_prepared):
         request = make_query(INCREMENT[0].replace("$1", "1"))
         if is_prepared:
             request = client.prepare_request(INCREMENT)
+        # A simple query is compiled once its plan is cached.
+        for _ in range(2):
+            client.wire.exchange(request)
         holder = sessions.begin_block(1, "UPDATE items SET amount = 76 WHERE id = 1")
         client.require_success("SET lock_timeout = 50")
-        detached_count = node.get_metrics()[DETACHED_METRIC]
+        compiled_count = node.get_metrics()[COMPILED_METRIC]
         replies = client.wire.exchange(request)
         assert list_sqlstates(replies) == ["55P03"]
         assert any(reply[0] == "C" for reply in replies) == is_prepared
-        assert node.get_metrics()[DETACHED_METRIC] == detached_count + 1
+        assert node.get_metrics()[COMPILED_METRIC] == compiled_count + 1
 
         client.require_success("RESET lock_timeout")
         client.wire.socket.sendall(request)
@@ -248,6 +250,14 @@ def test_abandoned_request_leaves_no_gap_in_sequence(sessions):
             assert not list_sqlstates(client.run_request(call))
     assert node.get_metrics()[ABANDONED_METRIC] == abandoned_count + 20
     assert sessions.fetch_rows("SELECT count(DISTINCT id), max(id) FROM children") == [(40, 40)]
+
+
+def test_request_after_failed_message_is_skipped(sessions):
+    sessions.create_schema(SCHEMA)
+    with open_client(sessions.nodes[0], "force") as client:
+        replies = client.wire.exchange(make_close("X") + client.prepare_request(INCREMENT))
+    assert replies == ["E ERROR 08P01", "Z b'I'"]
+    assert sessions.fetch_rows("SELECT amount FROM items WHERE id = 1") == [(10,)]
 
 
 def test_timeout_of_compiled_statement_is_reported(sessions):

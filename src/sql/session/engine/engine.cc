@@ -157,7 +157,6 @@ EngineStatistics Engine::get_statistics() const {
     statistics.statement_retry_count += shard->statement_retry_count;
     statistics.compiled_request_count += shard->compiled_request_count;
     statistics.abandoned_request_count += shard->abandoned_request_count;
-    statistics.detached_commit_count += shard->detached_commit_count;
     statistics.plan_cache_miss_count += shard->plan_cache_miss_count;
   }
   return statistics;

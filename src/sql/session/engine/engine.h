@@ -81,7 +81,6 @@ struct EngineStatistics {
   std::uint64_t plan_cache_miss_count = 0;
   std::uint64_t compiled_request_count = 0;
   std::uint64_t abandoned_request_count = 0;
-  std::uint64_t detached_commit_count = 0;
   std::uint64_t dropped_audit_line_count = 0;
   // See NodeMemory.
   std::uint64_t request_memory_size = 0;

@@ -36,7 +36,6 @@ struct alignas(64) EngineShard {
   std::atomic<std::uint64_t> plan_cache_miss_count = 0;
   std::atomic<std::uint64_t> compiled_request_count = 0;
   std::atomic<std::uint64_t> abandoned_request_count = 0;
-  std::atomic<std::uint64_t> detached_commit_count = 0;
   // The slow-query log's budget for the current second.
   std::atomic<std::int64_t> slow_log_second = 0;
   std::atomic<std::uint32_t> slow_log_line_count = 0;

@@ -177,11 +177,6 @@ void StatementMonitor::end_detached_wait() {
   set_wait_event_destination(&record_->wait_event);
 }
 
-Duration StatementMonitor::get_request_duration() const {
-  return request_duration_ +
-         (is_working_ ? SystemClock().get_monotonic_time() - work_start_time_ : Duration::zero());
-}
-
 void StatementMonitor::record_error(const SqlError& error) {
   end_work();
   has_reported_interruption_ |= error.sqlstate == SqlState::query_canceled ||

@@ -77,8 +77,6 @@ class StatementMonitor final : public TransactionClient {
   void wait_for_disk(absl::FunctionRef<void()> wait) override;
   void set_disk_wait_handler(DiskWaitHandler handler) { disk_wait_handler_ = std::move(handler); }
   void abandon_work(Duration grace_period);
-  // The time of the request's work so far.
-  [[nodiscard]] Duration get_request_duration() const;
   // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;
   [[nodiscard]] SessionRecord& get_record() const { return *record_; }

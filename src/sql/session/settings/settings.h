@@ -31,7 +31,7 @@ enum class ForcedRetry : std::uint8_t {
   rows
 };
 
-// quorate.request_compilation. With `force`, the duration of a request does not matter.
+// quorate.request_compilation. With `force`, earlier abandoned attempts do not matter.
 enum class RequestCompilation : std::uint8_t { off, on, force };
 
 // One session's configuration. Sessions share it as const, and copy it to change it.

@@ -222,7 +222,7 @@ void run_simple_query(SessionState& session, std::string_view text) {
     return;
   }
   try {
-    commit_transaction(session, /*ends_request=*/true);
+    commit_transaction(session);
   } catch (...) {
     // As in PostgreSQL, the error takes the place of the last statement's CommandComplete.
     session.retract_command_complete();
