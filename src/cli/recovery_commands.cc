@@ -103,7 +103,8 @@ void remove_unconfirmed_report(FileSystem& files) {
   const auto is_marker = [](const auto& entry) { return entry.name == unconfirmed_marker_name; };
   const auto is_of_report = [](const auto& entry) {
     return entry.name.starts_with("summary.txt") || entry.name.ends_with("-lost-keys.csv") ||
-           entry.name.ends_with("-outdated-rows.csv");
+           entry.name.ends_with("-outdated-rows.csv") ||
+           entry.name.ends_with("-incomplete-rows.csv");
   };
   if (std::erase_if(entries, is_marker) == 0 || !std::ranges::all_of(entries, is_of_report)) {
     return;

@@ -56,7 +56,7 @@ def test_declined_salvage_is_repeated_with_the_same_directory(start_cluster, tmp
     recover_node(cluster, *options)
 
     summary = (tmp_path / "report/summary.txt").read_text()
-    assert "may be missing" in summary
+    assert "one of their large values is lost" in summary
     # The report of a completed salvage is the only record of its losses.
     assert "is not empty" in recover_node(cluster, *options, check=False).stderr
     assert (tmp_path / "report/summary.txt").read_text() == summary
