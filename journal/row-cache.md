@@ -64,5 +64,8 @@ second. One run each, side by side on a busy machine, for 15 s after 50 s of war
 | Fixed share | 147 MB | 384 MiB | 1.07 |
 | With the loan, and up to 7/8 for blocks | 216 MB | 391 MiB | 1.03 |
 
+At first, eight requests for 120 MB each took a full node with a budget of 1,024 MiB to 1,049. Waiting requests counted as resident in each other's admission, and the
+caches' freed pages had not yet returned to the kernel. With both fixed, six runs peaked at 870 to 1,017 MiB, and seven of the earlier build at 929 to 1,012.
+
 Whole parcels gain little, as Zipf 0.6 predicts. The default budget now leaves 2 GiB and a sixteenth to the system, if that is less than a quarter.
 By arithmetic, an otherwise idle node's caches then get 71% of 32 GiB and 76% of 64 GiB, but 60% of 16 GiB. That was not run.

@@ -127,9 +127,15 @@ std::int64_t measure_free_memory(std::uint64_t memory_budget) {
   const std::int64_t resident_size = read_anonymous_memory_size();
   const std::int64_t used_size = resident_size - read_unused_page_count() * sysconf(_SC_PAGESIZE);
   if (resident_size > limit + static_cast<std::int64_t>(memory_budget / 32)) {
-    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+    release_unused_pages();
   }
   return limit - used_size;
+}
+
+void release_unused_pages() {
+  if (mallctl != nullptr) {
+    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+  }
 }
 
 }  // namespace quorate

@@ -12,4 +12,7 @@ void configure_allocator(std::uint64_t memory_budget);
 // The allocator's unused pages count as free; near the budget, they are returned to the kernel.
 [[nodiscard]] std::int64_t measure_free_memory(std::uint64_t memory_budget);
 
+// Returns the allocator's unused pages to the kernel.
+void release_unused_pages();
+
 }  // namespace quorate

@@ -259,7 +259,11 @@ void Node::start_services() {
       .query_memory_size = resources_.get_query_memory(),
       // Storage gives up cache memory before a statement is refused.
       .measure_free_memory =
-          [budget = resources_.memory_budget] {
+          [budget = resources_.memory_budget, loan = resources_.cache_loan] {
+            // A large allocation cannot reuse the scattered pages that the caches have freed.
+            if (loan->awaited_size > 0) {
+              release_unused_pages();
+            }
             return measure_free_memory(budget) + static_cast<std::int64_t>(budget / 16);
           },
       .cache_loan = resources_.cache_loan,

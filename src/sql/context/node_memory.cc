@@ -9,6 +9,8 @@ namespace {
 // Usage is rounded down to this, so an ordinary request never touches the shared counter.
 constexpr std::int64_t charge_step = std::int64_t{64} * 1024;
 constexpr Duration measurement_lifetime = std::chrono::milliseconds(5);
+// An admitted allocation is resident after about this long.
+constexpr Duration allocation_duration = std::chrono::milliseconds(300);
 // For a storage that has stalled.
 constexpr Duration loan_timeout = std::chrono::seconds(10);
 
@@ -38,7 +40,10 @@ bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcomin
   cache_loan_->awaited_size += upcoming_size;
   while (!is_admitted && cache_loan_->borrowed_size > 0 &&
          SystemClock().get_monotonic_time() < deadline) {
+    // Otherwise these bytes would count as resident in the admission of other requests.
+    request_byte_count_ -= upcoming_size;
     sleep_for(4 * measurement_lifetime);
+    request_byte_count_ += upcoming_size;
     is_admitted = has_room(upcoming_size);
   }
   cache_loan_->awaited_size -= upcoming_size;
@@ -49,11 +54,24 @@ bool NodeMemory::has_room(std::int64_t upcoming_size) {
   const std::lock_guard lock(mutex_);
   const std::int64_t total = request_byte_count_;
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  if (cache_loan_->borrowed_size > 0) {
+    loan_time_ = current_time;
+  }
+  if (current_time - loan_time_ > loan_timeout ||
+      current_time - admission_time_ > allocation_duration) {
+    admitted_size_ = 0;
+    admission_time_ = current_time;
+  }
   if (total > max_request_byte_count_ || current_time - measurement_time_ > measurement_lifetime) {
-    max_request_byte_count_ = total - upcoming_size + measure_free_memory_();
+    max_request_byte_count_ = total - upcoming_size - admitted_size_ + measure_free_memory_();
     measurement_time_ = current_time;
   }
-  return total <= max_request_byte_count_;
+  const bool is_admitted = total <= max_request_byte_count_;
+  if (is_admitted && upcoming_size > admitted_size_) {
+    admission_time_ = current_time;
+  }
+  admitted_size_ += is_admitted ? upcoming_size : 0;
+  return is_admitted;
 }
 
 std::int64_t RequestMemory::get_usage() const {

@@ -51,6 +51,11 @@ class NodeMemory {
   // The request_byte_count_ at which the process is full, as measured at measurement_time_.
   std::int64_t max_request_byte_count_ = 0;
   MonotonicTime measurement_time_;
+  // During and after a loan, the process is near its budget, so a measurement must not miss the
+  // upcoming bytes that were admitted around admission_time_.
+  std::int64_t admitted_size_ = 0;
+  MonotonicTime admission_time_;
+  MonotonicTime loan_time_;
 };
 
 // What one connection's current request or transaction has allocated and not freed, as the
