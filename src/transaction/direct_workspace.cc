@@ -233,7 +233,7 @@ bool DirectWorkspace::try_finish(DetachedCommit& commit, MonotonicTime current_t
   if (has_contended_key()) {
     return false;
   }
-  WriteSet write_set{encode_reads(), encode_mutations()};
+  WriteSet write_set = make_write_set();
   // The general path counts an upper bound of the size.
   const std::size_t size = write_set.mutations.capacity();
   if (services_.admission->is_bulk_size(size)) {

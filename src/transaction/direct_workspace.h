@@ -59,6 +59,7 @@ class DirectWorkspace {
   // as for a replay of contended rows. Otherwise assigns to `commit`, if there is anything to
   // certify. Throws DiskFullError.
   [[nodiscard]] bool try_finish(DetachedCommit& commit, MonotonicTime current_time);
+  [[nodiscard]] WriteSet make_write_set() const { return {encode_reads(), encode_mutations()}; }
 
   // The rest is for Transaction and Cursor.
   [[noreturn]] void throw_exceeded();
