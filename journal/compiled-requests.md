@@ -10,13 +10,14 @@ write buffer, the read-set and the commit driver. A prototype that was hard-code
 
 | Design | Result |
 |---|---|
-| Fuse Bind, Describe and Execute, without portals and statement retries, on an ordinary transaction. Detach its commit | About 3 us of 93 |
-| **Run the ordinary operators on a `DirectWorkspace`, and detach its commit** | Kept |
+| Fuse Bind, Describe and Execute, without portals and statement retries, on an ordinary transaction. Detach its commit | At most 3 us of 93, by one profile. Not committed |
+| Detach the commits of the general path, so that no fiber or transaction waits | 92.1 us against 89.2. Commit `264ad654` has it, and `fbcc9f5a` removes it |
+| **Run the ordinary operators on a `DirectWorkspace`, and detach its commit** | 8 to 12 us. Kept |
 | Separate code for point writes, as in the prototype | Not built: it would repeat `RowWriter`, and miss its later changes |
 
 Wrong guess: the first design assumed that the layers were slow because their data had left the cache during the commit's wait. With
-everything destroyed before the wait, `~Transaction` still took 0.96 us instead of 1.11. A loop sleeps between requests, so its *code* is cold,
-and the cost follows the amount of code that runs. Only not running it helps.
+everything destroyed before the wait, `~Transaction` still took 0.96 us instead of 1.11. A loop sleeps between requests, so its code is probably
+cold too; the machines have no counters to show it. The cost follows the amount of code that runs.
 
 **The allow-list is the implementation.** In direct mode, a `Transaction` has no `State`. About twenty methods call the workspace, and every other use of the
 state throws. So a later feature takes the general path until someone adds it, and the row and index code is shared unchanged.
@@ -24,5 +25,70 @@ state throws. So a later feature takes the general path until someone adds it, a
 **What a discarded attempt leaves.** Nothing: access counts wait in a journal, statement statistics until the end, and the general run receives the
 values that `nextval` has returned. Gaps are permitted, but a table with a foreign key would have counted 1, 3, 5. A cancellation or timeout is reported directly.
 
-**A rejected commit runs again,** because only its write-set remains. The general path would wait for a lock or validate an old snapshot instead, so
-it detaches only attempts of up to 5 ms. The first test of stale snapshots found that the rerun kept the counts of `setval` from the rejected attempt, and returned an outdated value.
+**A rejected commit runs again,** because only its write-set remains. After a lock's verdict, the general path would wait and validate instead. So an
+attempt ends after about a millisecond, which bounds the repeated work. The first test of stale snapshots found that the rerun kept the counts of `setval`
+from the rejected attempt, and returned an outdated value. An independent test found a request that ran after a failed Close, instead of being skipped.
+
+**Hot rows** need the replay log, so an attempt that has used one is discarded before its submission. That costs about as much as a completed one saves.
+A shape that is discarded more often than not backs off to one attempt in 128.
+
+**No cache of requests.** Eligibility is a flag of each plan, and the plan cache already covers the role, the search path and the catalog version. A cache
+per sequence of statements could only keep the encoded reads of the catalog, which cost 0.8 us.
+
+**Isolation levels.** The attempt is always serializable, and a rerun has the session's level. At `READ COMMITTED`, a write that has skipped a row takes the general path, which may wait for that row's lock.
+
+A unit test compares the results and write-sets of random calls with those of an ordinary transaction. It fails without the recording of keys, of ranges or of deadlines, and without the visibility rule.
+
+## Measurements
+
+`evening-sort`, in us per write. A local switch alternated the paths every second within one run. Medians, and the range of the seconds:
+
+| Setup | SQL loops, general | Compiled | All threads, general | Compiled |
+|---|---|---|---|---|
+| Three nodes of one loop, 12,000 a second, test build, busy machine | 84.9 (80 to 95) | 73.2 (69 to 85) | 199 | 184 |
+| Five nodes, 60,000 a second, release build with a stale profile, 1.8 processors stolen | 89.2 (81 to 100) | 81.1 (70 to 93) | 167 | 168 |
+
+Both had GnuTLS. A second run of the five nodes stalled under steal, and gave no figure. Full-size data was not measured.
+
+`tests/benchmarks/request_cpu.py` on that 32-core machine: one node, 16 clients without TLS, us per transaction, medians of three short runs. PostgreSQL 15 ran without `fsync`.
+
+| Case | SQL loop, general | Compiled | The whole node | PostgreSQL |
+|---|---|---|---|---|
+| pgbench, prepared: point read | 12.8 | 11.0 | 11 | 88 |
+| Ten rows | 18.8 | 18.1 | 19 | 95 |
+| Update | 30.5 | 25.9 | 62 | 136 |
+| Insert | 28.9 | 25.5 | 61 | 106 |
+| A pipeline of three statements | 34.4 | 29.1 | 65 | 170 |
+| Unnamed: point read | 14.1 | 16.5 | 17 | 151 |
+| Update | 34.3 | 29.4 | 69 | 198 |
+| Simple: point read | 12.3 | 13.1 | 13 | 127 |
+| Update | 27.9 | 25.1 | 58 | 169 |
+| sysbench: `oltp_point_select` | 27.1 | 24.5 | 25 | 129 |
+| `oltp_update_index` | 38.7 | 35.8 | 78 | 206 |
+| Never compiled: insert with a foreign key | 31.4 | 28.5 | 62 | 144 |
+| A function that updates | 32.1 | 38.7 | 83 | 160 |
+| `BEGIN` and `COMMIT` | 19.9 | 22.4 | 26 | 86 |
+| A block of three statements | 91.9 | 94.2 | 156 | 398 |
+
+The last four rows show the noise: up to 20%. So writes gain 3 to 5 us, and no gain of single reads is established. Every case costs less than in PostgreSQL.
+
+## What stands in the way
+
+The gain is a third of the prototype's. A profile of the five nodes' loops with compiled requests, in us per write:
+
+| Part | |
+|---|---|
+| Kernel: `send` 18.5, `epoll_wait` with sleeping 14.3, `recv` 4.5 | 38.7 |
+| TLS | 7.0 |
+| Compiled requests | 16.2 |
+| Of those: reads of the storage | 2.6 |
+| Starting, driving and resetting operators | 3.5 |
+| Parameters and messages | 1.6 |
+| Encoding the write-set, and testing for hot rows | 1.1 |
+| The general path: reroutes, and the 3% of scans that are replayed | 7.5 |
+| The connection's own code, mostly prefetching at the request and at its outcome | 2.4 |
+| The loop, and starting fibers | 3.1 |
+| The allocator | 3.1 |
+
+The prototype had no operators, statistics or session, and decoded only two columns. Straight-line code for point writes could save 3 us, as a second executor. No other part is larger.
+Inserts with a foreign key are not compiled, because their commit claims the referenced rows.
