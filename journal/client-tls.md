@@ -24,17 +24,18 @@ That noise had hidden the difference [before](origin-floor.md). So one process t
 |---|---|---|---|
 | No TLS | 23.3 / 16.8 / 20.3 | | 0.6 kB |
 | OpenSSL | 35.8 / 27.0 / 30.4 | 3,060 / 2,820 / 2,360 | 18.5 kB |
-| **GnuTLS** | 31.4 / 21.1 / 27.0 | 800 / 700 / 700 | 10.8 kB |
+| GnuTLS | 31.4 / 21.1 / 27.0 | 800 / 700 / 700 | 10.8 kB |
 
 Kernel TLS was not measured, because no kernel here has it. Debian's BoringSSL is a private copy from 2022, whose symbols collide with the OpenSSL that libpq and libcurl load. Debian's Mbed TLS 2.28 lacks TLS 1.3.
 
 ## Decision
 
-The SQL port uses GnuTLS. It saves 3.4 to 5.9 us per request, or 4 to 7 per write, and over two thirds of a handshake. Half of the record layer's cost remains.
+**The port stays on OpenSSL.** Commit 42ed3057 holds the change to GnuTLS, which saves 3.4 to 5.9 us per request, or 4 to 7 per write, and over two thirds of a handshake. It passed every test of the drivers.
 
-OpenSSL still verifies a client's certificates, after the handshake has proved possession of the key, so that the rules for chains, purposes and revocation do not change. The peer port stays on
-OpenSSL: its handshakes are rare, and its datagrams use only the cipher.
+Independent testing (a model) then connected by a host name with an underscore, as is usual for containers. libpq sends that name in the handshake, and GnuTLS refuses any name that is not a strict DNS name.
+Its manual says that the parser of such an old extension cannot be replaced. Changing the message between its hash and its parser would depend on the library's internals, and choosing a library by the
+client's first message would keep two. Locking clients out is not worth 4% of a write, so the change was reverted. It is worth repeating with a GnuTLS that can ignore the name.
 
-GnuTLS reads a record's header and body separately. Without a read-ahead buffer that is one more system call per request.
+In that commit, OpenSSL still verifies a client's certificates, so that the rules for chains, purposes and revocation do not change. GnuTLS reads a record's header and body separately, so it needs a read-ahead buffer.
 
-The new tests of key types also ran against the OpenSSL build. It refused client certificates with P-384 and P-521 keys under TLS 1.2, because it applied the list of key exchange groups to them.
+The tests of key types remain. They showed that OpenSSL refuses client certificates with P-384 and P-521 keys under TLS 1.2, because it applies the list of key exchange groups to them.

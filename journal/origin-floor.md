@@ -87,7 +87,7 @@ them. It was 10.
 | Option | Why not |
 |---|---|
 | Our own TLS 1.3 record layer after OpenSSL's handshake | The largest single gain: about 11 us per write, by the first table. But it is a second TLS implementation to keep secure, beside OpenSSL for TLS 1.2 |
-| GnuTLS for clients | 0 to 4 us per write, for a second library. [Adopted later](client-tls.md) |
+| GnuTLS for clients | 0 to 4 us per write, for a second library. [Tried later](client-tls.md) |
 | Kernel TLS | The test machines' kernel lacks it, so it was not measured |
 | Prefetching OpenSSL's 7.6 KB of state | 1 to 2%, within the noise |
 | Plans compiled to straight-line key operations | Not built. They would still encode rows and buffer writes, so at most half of the operators' 9% could go |

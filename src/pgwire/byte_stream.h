@@ -1,16 +1,12 @@
 #pragma once
 
 #include <cstddef>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
-namespace quorate {
-class ClientAccess;
-struct ClientCertificate;
-}  // namespace quorate
+struct ssl_st;
 
 namespace quorate::pgwire {
 
@@ -28,11 +24,11 @@ class ByteStream {
   virtual void write_all(std::string_view bytes) = 0;
 
   [[nodiscard]] virtual bool can_start_tls() const = 0;
-  // Later reads perform the handshake, and verify a client's certificate against `access`.
-  virtual void start_tls(std::shared_ptr<const ClientAccess> access) = 0;
+  // Later reads perform the handshake.
+  virtual void start_tls() = 0;
   [[nodiscard]] virtual bool is_encrypted() const = 0;
-  // Null unless the client has presented one in a complete handshake.
-  [[nodiscard]] virtual const ClientCertificate* find_client_certificate() const { return nullptr; }
+  // Null without TLS, and while another thread may be running its handshake.
+  [[nodiscard]] virtual ssl_st* find_tls() const { return nullptr; }
   // The tls-server-end-point value of RFC 5929, if the stream has one.
   [[nodiscard]] virtual std::optional<std::string> get_channel_binding() const = 0;
 };

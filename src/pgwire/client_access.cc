@@ -7,7 +7,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
-#include <openssl/x509v3.h>
+#include <openssl/ssl.h>
 
 #include "common/status_macros.h"
 #include "transport/openssl.h"
@@ -31,37 +31,11 @@ auto clear_host_bits(std::array<std::uint8_t, 16> address, unsigned prefix_lengt
   return address;
 }
 
-// Keys and signatures have at least 112 bits of security, as in OpenSSL's own handshakes.
-constexpr int min_security_level = 2;
-
-void free_certificates(STACK_OF(X509) * certificates) {
-  sk_X509_pop_free(certificates, X509_free);
-}
-
-using CertificateStack = OpenSslPointer<STACK_OF(X509), free_certificates>;
-
-// Stops before a malformed one.
-CertificateStack decode_certificates(std::span<const std::string_view> encodings) {
-  CertificateStack certificates(sk_X509_new_null());
-  for (const std::string_view encoding : encodings) {
-    const auto* bytes = reinterpret_cast<const unsigned char*>(encoding.data());
-    const CertificatePointer certificate(
-        d2i_X509(nullptr, &bytes, static_cast<long>(encoding.size())));
-    if (!certificate ||
-        X509_add_cert(certificates.get(), certificate.get(), X509_ADD_FLAG_UP_REF) != 1) {
-      break;
-    }
-  }
-  return certificates;
+const X509* get_client_certificate(const SSL* tls) {
+  return tls != nullptr ? SSL_get0_peer_certificate(tls) : nullptr;
 }
 
 }  // namespace
-
-struct ClientCertificate {
-  // Starts with the client's own, and is not empty without an error.
-  CertificateStack chain;
-  int error = X509_V_ERR_UNSPECIFIED;
-};
 
 std::optional<ClientNetwork> ClientNetwork::parse_text(const std::string& text) {
   ClientNetwork network;
@@ -161,52 +135,34 @@ LoginMethod ClientAccess::choose_method(const std::string& client_address,
   return {};
 }
 
-std::shared_ptr<const ClientCertificate> ClientAccess::verify_certificates(
-    std::span<const std::string_view> certificates) const {
-  if (certificates.empty() || !authorities_) {
-    return nullptr;
+void ClientAccess::request_certificate(SSL& tls) const {
+  if (authorities_ && SSL_set1_verify_cert_store(&tls, authorities_->store.get()) == 1) {
+    // The role, and so the method, is not known yet. SSL_get_verify_result() keeps any error.
+    SSL_set_verify(&tls, SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 1; });
   }
-  auto result = std::make_shared<ClientCertificate>();
-  const CertificateStack presented = decode_certificates(certificates);
-  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
-  if (sk_X509_num(presented.get()) > 0 && verification &&
-      X509_STORE_CTX_init(verification.get(), authorities_->store.get(),
-                          sk_X509_value(presented.get(), 0), presented.get()) == 1 &&
-      X509_STORE_CTX_set_default(verification.get(), "ssl_client") == 1) {
-    X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(verification.get()),
-                                     min_security_level);
-    const bool is_valid = X509_verify_cert(verification.get()) == 1;
-    result->chain.reset(X509_STORE_CTX_get1_chain(verification.get()));
-    if (const int error = X509_STORE_CTX_get_error(verification.get());
-        error != X509_V_OK || (is_valid && result->chain)) {
-      result->error = error;
-    }
-  }
-  ERR_clear_error();
-  return result;
 }
 
-std::optional<std::string> ClientAccess::find_certificate_error(
-    const ClientCertificate* certificate, std::string_view role_name) const {
+std::optional<std::string> ClientAccess::find_certificate_error(const SSL* tls,
+                                                                std::string_view role_name) const {
+  const X509* certificate = get_client_certificate(tls);
   if (certificate == nullptr) {
     return "the client has presented no certificate";
   }
-  if (certificate->error != X509_V_OK) {
-    return X509_verify_cert_error_string(certificate->error);
+  if (const long result = SSL_get_verify_result(tls); result != X509_V_OK) {
+    return X509_verify_cert_error_string(result);
   }
-  if (is_certificate_revoked(certificate)) {
+  if (is_certificate_revoked(tls)) {
     return "the certificate is revoked";
   }
-  if (const std::string name =
-          get_subject_attribute(*sk_X509_value(certificate->chain.get(), 0), NID_commonName);
+  if (const std::string name = get_subject_attribute(*certificate, NID_commonName);
       name != role_name) {
     return fmt::format("the certificate's common name is {:?}", name);
   }
   return std::nullopt;
 }
 
-bool ClientAccess::is_certificate_revoked(const ClientCertificate* certificate) const {
-  const auto* chain = certificate != nullptr && authorities_ ? certificate->chain.get() : nullptr;
+bool ClientAccess::is_certificate_revoked(const SSL* tls) const {
+  const auto* chain = tls != nullptr && authorities_ ? SSL_get0_verified_chain(tls) : nullptr;
   for (int index = 0; index < sk_X509_num(chain); ++index) {
     for (const auto& list : authorities_->revocation_lists) {
       if (X509_REVOKED* entry = nullptr;
@@ -218,14 +174,13 @@ bool ClientAccess::is_certificate_revoked(const ClientCertificate* certificate) 
   return false;
 }
 
-std::string format_client_subject(const ClientCertificate* certificate) {
-  if (certificate == nullptr || sk_X509_num(certificate->chain.get()) <= 0) {
+std::string format_client_subject(const SSL* tls) {
+  const X509* certificate = get_client_certificate(tls);
+  if (certificate == nullptr) {
     return {};
   }
   const OpenSslPointer<BIO, BIO_free> output(BIO_new(BIO_s_mem()));
-  X509_NAME_print_ex(output.get(),
-                     X509_get_subject_name(sk_X509_value(certificate->chain.get(), 0)), 0,
-                     XN_FLAG_RFC2253);
+  X509_NAME_print_ex(output.get(), X509_get_subject_name(certificate), 0, XN_FLAG_RFC2253);
   std::array<char, 256> text{};
   const int size = BIO_read(output.get(), text.data(), text.size());
   return {text.data(), static_cast<std::size_t>(std::max(size, 0))};

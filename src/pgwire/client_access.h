@@ -8,13 +8,14 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
+
+struct ssl_st;
 
 namespace quorate {
 
@@ -47,9 +48,6 @@ struct ClientRule {
   bool operator==(const ClientRule&) const = default;
 };
 
-// A client's certificate with the result of its verification.
-struct ClientCertificate;
-
 // Immutable and thread-safe.
 class ClientAccess {
  public:
@@ -63,15 +61,13 @@ class ClientAccess {
   // That of the first rule that matches, or else a rejection. Without rules, a password.
   [[nodiscard]] LoginMethod choose_method(const std::string& client_address,
                                           RoleMatcher matches_role) const;
-  [[nodiscard]] bool has_certificate_rule() const { return authorities_ != nullptr; }
-  // `certificates` are in DER, the client's own first. Returns null if there are none.
-  [[nodiscard]] std::shared_ptr<const ClientCertificate> verify_certificates(
-      std::span<const std::string_view> certificates) const;
-  // Why `certificate`, which may be null, does not prove its holder to be `role_name`.
-  [[nodiscard]] std::optional<std::string> find_certificate_error(
-      const ClientCertificate* certificate, std::string_view role_name) const;
-  // Whether a list revokes `certificate`, which may be null, or one of its issuers.
-  [[nodiscard]] bool is_certificate_revoked(const ClientCertificate* certificate) const;
+  // Call before the TLS handshake, which then succeeds whatever the client presents.
+  void request_certificate(ssl_st& tls) const;
+  // Why the client of `tls`, which may be null, has not proved to be `role_name`.
+  [[nodiscard]] std::optional<std::string> find_certificate_error(const ssl_st* tls,
+                                                                  std::string_view role_name) const;
+  // Whether a list revokes the client's certificate or one of its issuers. `tls` may be null.
+  [[nodiscard]] bool is_certificate_revoked(const ssl_st* tls) const;
 
  private:
   struct Authorities;
@@ -85,6 +81,6 @@ class ClientAccess {
 using ClientAccessSource = std::function<std::shared_ptr<const ClientAccess>()>;
 
 // The subject of the client's certificate, as in RFC 2253. Empty if there is none.
-[[nodiscard]] std::string format_client_subject(const ClientCertificate* certificate);
+[[nodiscard]] std::string format_client_subject(const ssl_st* tls);
 
 }  // namespace quorate

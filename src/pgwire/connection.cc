@@ -351,7 +351,7 @@ void Connection::close_when_idle() {
 }
 
 void Connection::terminate_if_revoked(const ClientAccess& access) {
-  if (!is_closed_ && access.is_certificate_revoked(stream_.find_client_certificate())) {
+  if (!is_closed_ && access.is_certificate_revoked(stream_.find_tls())) {
     terminate(SqlError(SqlState::invalid_authorization_specification,
                        "terminating connection because its certificate is revoked"));
   }

@@ -135,7 +135,10 @@ void Handshake::answer_encryption_request(bool& was_requested, bool is_accepted)
   }
   stream_.write_all(is_accepted ? "S" : "N");
   if (is_accepted) {
-    stream_.start_tls(get_client_access_());
+    stream_.start_tls();
+    if (ssl_st* tls = stream_.find_tls()) {
+      get_client_access_()->request_certificate(*tls);
+    }
     request_.is_encrypted = true;
   }
 }
@@ -181,9 +184,8 @@ void Handshake::read_startup_parameters(std::uint32_t version, FieldReader& fiel
 }
 
 void Handshake::require_certificate(const ClientAccess& access) {
-  request_.certificate_subject = format_client_subject(stream_.find_client_certificate());
-  if (auto error =
-          access.find_certificate_error(stream_.find_client_certificate(), request_.user_name)) {
+  request_.certificate_subject = format_client_subject(stream_.find_tls());
+  if (auto error = access.find_certificate_error(stream_.find_tls(), request_.user_name)) {
     failure_detail_ = *std::move(error);
     throw FatalError(
         SqlState::invalid_authorization_specification,

@@ -10,18 +10,18 @@
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "pgwire/client_access.h"
 #include "pgwire/login_queue.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/fiber.h"
 #include "runtime/wait_event.h"
 #include "sql/session/client_channel.h"
-#include "transport/sql_tls_context.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -36,6 +36,19 @@ constexpr Duration max_input_age = std::chrono::seconds(60);
 // Per call of discard_input(), so that a client that keeps sending does not block the thread.
 constexpr std::size_t max_discarded_size = std::size_t{1} << 20U;
 
+// The error queue belongs to the thread, so another connection's entry would confuse
+// SSL_get_error(). Clearing an empty queue takes 2,300 instructions.
+void clear_tls_errors() {
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
+[[noreturn]] void throw_tls_failure() {
+  clear_tls_errors();
+  throw sql::ConnectionClosedError();
+}
+
 }  // namespace
 
 SocketStream::SocketStream(int descriptor, const TlsContextSource& get_tls_context,
@@ -47,10 +60,13 @@ SocketStream::~SocketStream() {
 }
 
 void SocketStream::close_tls() {
-  if (tls_ != nullptr && !is_in_tls_handshake_ && !is_output_broken_) {
-    tls_->send_closure();
+  if (tls_ != nullptr) {
+    if (SSL_is_init_finished(tls_) != 0 && !is_output_broken_) {
+      SSL_shutdown(tls_);
+      clear_tls_errors();
+    }
+    SSL_free(std::exchange(tls_, nullptr));
   }
-  tls_.reset();
 }
 
 void SocketStream::close_socket() {
@@ -158,24 +174,19 @@ bool SocketStream::continue_tls_handshake() {
     if (!std::exchange(has_run_tls_step_, true) && has_peer_closed_) {
       throw sql::ConnectionClosedError();
     }
-    TlsResult result = TlsResult::failed;
-    std::shared_ptr<const ClientCertificate> certificate;
+    int error = SSL_ERROR_NONE;
     login_queue_.run_tls_step([&] {
-      result = tls_->continue_handshake();
-      if (result == TlsResult::complete) {
-        certificate = access_->verify_certificates(tls_->get_client_certificates());
-      }
+      error = SSL_get_error(tls_, SSL_do_handshake(tls_));
+      clear_tls_errors();
     });
-    if (result == TlsResult::complete) {
-      client_certificate_ = std::move(certificate);
-      access_.reset();
+    if (error == SSL_ERROR_NONE) {
       is_in_tls_handshake_ = false;
       is_readable_ = true;
-    } else if (result == TlsResult::needs_output && !are_waits_aborted_) {
+    } else if (error == SSL_ERROR_WANT_WRITE && !are_waits_aborted_) {
       // The socket's edge may have passed during the offloaded call.
       sleep_for(std::chrono::milliseconds(10));
       is_readable_ = true;
-    } else if (result != TlsResult::needs_input) {
+    } else if (error != SSL_ERROR_WANT_READ) {
       is_output_broken_ = true;
       throw sql::ConnectionClosedError();
     }
@@ -197,20 +208,23 @@ std::size_t SocketStream::read_available(std::span<char> buffer) {
   if (is_in_tls_handshake_ && !continue_tls_handshake()) {
     return 0;
   }
-  std::size_t byte_count = 0;
-  while (byte_count == 0 && (is_readable_ || tls_->has_buffered_input())) {
-    const TlsResult result = tls_->read_bytes(buffer, byte_count);
-    if (result == TlsResult::failed) {
-      is_output_broken_ = true;
-      throw sql::ConnectionClosedError();
+  while (is_readable_ || SSL_has_pending(tls_) != 0) {
+    std::size_t byte_count = 0;
+    clear_tls_errors();
+    if (SSL_read_ex(tls_, buffer.data(), buffer.size(), &byte_count) == 1) {
+      return byte_count;
     }
-    if (result == TlsResult::needs_output) {
-      wait_for_event();
-    } else if (!tls_->has_buffered_input()) {
+    const int error = SSL_get_error(tls_, 0);
+    if (error == SSL_ERROR_WANT_READ) {
       break;
     }
+    if (error != SSL_ERROR_WANT_WRITE) {
+      is_output_broken_ = true;
+      throw_tls_failure();
+    }
+    wait_for_event();
   }
-  return byte_count;
+  return 0;
 }
 
 std::size_t SocketStream::write_available(std::string_view bytes) {
@@ -222,8 +236,12 @@ std::size_t SocketStream::write_available(std::string_view bytes) {
     return byte_count < 0 ? 0 : static_cast<std::size_t>(byte_count);
   }
   std::size_t byte_count = 0;
-  if (tls_->write_bytes(bytes, byte_count) == TlsResult::failed) {
-    throw sql::ConnectionClosedError();
+  clear_tls_errors();
+  if (SSL_write_ex(tls_, bytes.data(), bytes.size(), &byte_count) != 1) {
+    const int error = SSL_get_error(tls_, 0);
+    if (error != SSL_ERROR_WANT_WRITE && error != SSL_ERROR_WANT_READ) {
+      throw_tls_failure();
+    }
   }
   return byte_count;
 }
@@ -276,19 +294,75 @@ void SocketStream::abort_waits() {
   handle_events(0);
 }
 
+const BIO_METHOD* SocketStream::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "quorate socket");
+    BIO_meth_set_read(result, [](BIO* bio, char* buffer, int size) {
+      const ssize_t byte_count = static_cast<SocketStream*>(BIO_get_data(bio))
+                                     ->receive_bytes({buffer, static_cast<std::size_t>(size)});
+      BIO_clear_retry_flags(bio);
+      if (byte_count < 0 && errno == EAGAIN) {
+        BIO_set_retry_read(bio);
+      }
+      return static_cast<int>(byte_count);
+    });
+    BIO_meth_set_write(result, [](BIO* bio, const char* bytes, int size) {
+      const ssize_t byte_count = static_cast<SocketStream*>(BIO_get_data(bio))
+                                     ->send_bytes({bytes, static_cast<std::size_t>(size)});
+      BIO_clear_retry_flags(bio);
+      if (byte_count < 0 && errno == EAGAIN) {
+        BIO_set_retry_write(bio);
+      }
+      return static_cast<int>(byte_count);
+    });
+    BIO_meth_set_ctrl(
+        result, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return result;
+  }();
+  return method;
+}
+
 bool SocketStream::can_start_tls() const {
   return tls_ == nullptr && get_tls_context_;
 }
 
-void SocketStream::start_tls(std::shared_ptr<const ClientAccess> access) {
-  tls_ = std::make_unique<TlsSession>(get_tls_context_(), static_cast<TlsSocket&>(*this),
-                                      access->has_certificate_rule());
-  access_ = std::move(access);
+void SocketStream::start_tls() {
+  tls_ = SSL_new(get_tls_context_().get());
+  BIO* bio = tls_ != nullptr ? BIO_new(get_bio_method()) : nullptr;
+  if (bio == nullptr) {
+    throw_tls_failure();
+  }
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_, bio, bio);
+  // Without read-ahead, a record's header and body take one system call each.
+  SSL_set_read_ahead(tls_, 1);
+  SSL_set_mode(tls_, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  // libpq may read only 8 KiB of a record, and then polls the socket although OpenSSL holds the
+  // rest. PostgreSQL never sends a larger one.
+  SSL_set_max_send_fragment(tls_, 8192);
+  // PostgreSQL clients never resume sessions.
+  SSL_set_options(tls_, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_set_num_tickets(tls_, 0);
+  SSL_set_accept_state(tls_);
   is_in_tls_handshake_ = true;
 }
 
 std::optional<std::string> SocketStream::get_channel_binding() const {
-  return tls_ != nullptr ? tls_->get_context().channel_binding : std::nullopt;
+  X509* certificate = tls_ != nullptr ? SSL_get_certificate(tls_) : nullptr;
+  int digest_id = NID_undef;
+  if (certificate == nullptr ||
+      X509_get_signature_info(certificate, &digest_id, nullptr, nullptr, nullptr) != 1) {
+    return std::nullopt;
+  }
+  const EVP_MD* digest =
+      digest_id == NID_md5 || digest_id == NID_sha1 ? EVP_sha256() : EVP_get_digestbynid(digest_id);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+  unsigned int hash_size = 0;
+  if (digest == nullptr || X509_digest(certificate, digest, hash.data(), &hash_size) != 1) {
+    return std::nullopt;
+  }
+  return std::string(hash.begin(), hash.begin() + hash_size);
 }
 
 }  // namespace quorate::pgwire

@@ -8,7 +8,10 @@
 
 #include "common/time.h"
 #include "pgwire/byte_stream.h"
-#include "pgwire/tls_session.h"
+
+struct ssl_ctx_st;
+struct ssl_st;
+struct bio_method_st;
 
 namespace quorate {
 class Fiber;
@@ -18,11 +21,11 @@ namespace quorate::pgwire {
 
 class LoginQueue;
 
-using TlsContextSource = std::function<std::shared_ptr<const SqlTlsContext>()>;
+using TlsContextSource = std::function<std::shared_ptr<ssl_ctx_st>()>;
 
 // A non-blocking socket, optionally under TLS, that an edge-triggered epoll watches. It remembers
 // that a short read drained the socket, so it never makes a read that would block. Not thread-safe.
-class SocketStream final : public ByteStream, private TlsSocket {
+class SocketStream final : public ByteStream {
  public:
   // Owns `descriptor`. `get_tls_context` may be empty, and must outlive the stream, as must
   // `login_queue`, which runs the TLS handshake.
@@ -35,10 +38,10 @@ class SocketStream final : public ByteStream, private TlsSocket {
   void wait_until_readable() override;
   void write_all(std::string_view bytes) override;
   [[nodiscard]] bool can_start_tls() const override;
-  void start_tls(std::shared_ptr<const ClientAccess> access) override;
+  void start_tls() override;
   [[nodiscard]] bool is_encrypted() const override { return tls_ != nullptr; }
-  [[nodiscard]] const ClientCertificate* find_client_certificate() const override {
-    return client_certificate_.get();
+  [[nodiscard]] ssl_st* find_tls() const override {
+    return is_in_tls_handshake_ && has_run_tls_step_ ? nullptr : tls_;
   }
   [[nodiscard]] std::optional<std::string> get_channel_binding() const override;
 
@@ -65,14 +68,15 @@ class SocketStream final : public ByteStream, private TlsSocket {
   void close_socket();
 
  private:
+  static const bio_method_st* get_bio_method();
   // Returns whether the handshake is complete.
   bool continue_tls_handshake();
   void close_tls();
   // Returns the bytes discarded, or nullopt at the end of the input.
   [[nodiscard]] std::optional<std::size_t> discard_input() const;
-  ssize_t receive_bytes(std::span<char> buffer) override;
+  ssize_t receive_bytes(std::span<char> buffer);
   ssize_t receive_timestamped_bytes(std::span<char> buffer);
-  [[nodiscard]] ssize_t send_bytes(std::string_view bytes) const override;
+  [[nodiscard]] ssize_t send_bytes(std::string_view bytes) const;
   std::size_t write_available(std::string_view bytes);
   void wait_for_event();
 
@@ -87,10 +91,7 @@ class SocketStream final : public ByteStream, private TlsSocket {
   bool is_timestamping_ = false;
   std::optional<MonotonicTime> arrival_time_;
   Fiber* waiting_fiber_ = nullptr;
-  std::unique_ptr<TlsSession> tls_;
-  // Only during the TLS handshake.
-  std::shared_ptr<const ClientAccess> access_;
-  std::shared_ptr<const ClientCertificate> client_certificate_;
+  ssl_st* tls_ = nullptr;
   const TlsContextSource& get_tls_context_;
   LoginQueue& login_queue_;
 };

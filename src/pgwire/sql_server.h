@@ -15,9 +15,9 @@
 #include "pgwire/client_shedder.h"
 #include "pgwire/request_sampler.h"
 
-namespace quorate {
+struct ssl_ctx_st;  // OpenSSL's SSL_CTX
 
-struct SqlTlsContext;
+namespace quorate {
 
 namespace sql {
 class Engine;
@@ -36,7 +36,7 @@ struct SqlServerOptions {
   Duration authentication_timeout = std::chrono::seconds(30);
   // Called for each TLS handshake, from any thread, so that reloaded certificates take effect.
   // Without it only clients on this host can connect.
-  std::function<std::shared_ptr<const SqlTlsContext>()> get_tls_context;
+  std::function<std::shared_ptr<ssl_ctx_st>()> get_tls_context;
   // While it returns true, new connections are refused with 57P03 on a thread that serves no
   // session.
   std::function<bool()> is_node_stalled = [] { return false; };

@@ -8,15 +8,15 @@
 #include <openssl/x509v3.h>
 
 #include "transport/openssl.h"
-#include "transport/sql_tls_context.h"
 
 namespace quorate {
 namespace {
 
 absl::StatusOr<std::shared_ptr<SSL_CTX>> create_context(const CredentialFiles& files,
-                                                        EVP_PKEY& private_key) {
+                                                        EVP_PKEY& private_key,
+                                                        int minimum_version) {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
+  if (!context || SSL_CTX_set_min_proto_version(context.get(), minimum_version) != 1 ||
       SSL_CTX_use_certificate_chain_file(context.get(), files.certificate.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey(context.get(), &private_key) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
@@ -126,10 +126,15 @@ absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
     return absl::FailedPreconditionError(fmt::format("{}: {}", files.certificate.string(),
                                                      std::string(identity.status().message())));
   }
-  const auto peer_context = create_context(files, **private_key);
-  const auto sql_context = SqlTlsContext::load_files(files, **certificate);
+  const auto peer_context = create_context(files, **private_key, TLS1_3_VERSION);
+  const auto sql_context = create_context(files, **private_key, TLS1_2_VERSION);
   if (!peer_context.ok() || !sql_context.ok()) {
     return peer_context.ok() ? sql_context.status() : peer_context.status();
+  }
+  // Some systems prefer P-384, whose handshake takes several times longer.
+  if (SSL_CTX_set1_groups_list(sql_context->get(), "X25519:P-256") != 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot use the TLS groups X25519 and P-256: {}", take_openssl_error()));
   }
   if (auto status = trust_authorities(**peer_context, files); !status.ok()) {
     return status;
@@ -173,7 +178,7 @@ std::shared_ptr<SSL_CTX> TlsCredentials::get_peer_context() const {
   return contents_.peer_context;
 }
 
-std::shared_ptr<const SqlTlsContext> TlsCredentials::get_sql_context() const {
+std::shared_ptr<SSL_CTX> TlsCredentials::get_sql_context() const {
   const std::lock_guard lock(mutex_);
   return contents_.sql_context;
 }

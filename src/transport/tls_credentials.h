@@ -13,8 +13,6 @@ struct ssl_ctx_st;  // OpenSSL's SSL_CTX
 
 namespace quorate {
 
-struct SqlTlsContext;
-
 enum class CertificateRole : std::uint8_t { node, admin };
 
 // What a certificate says about its holder.
@@ -43,15 +41,15 @@ class TlsCredentials {
   [[nodiscard]] WallTime get_expiry_time() const;
   // For both ends of the peer port: TLS 1.3, and the other end must present a certificate.
   [[nodiscard]] std::shared_ptr<ssl_ctx_st> get_peer_context() const;
-  // For the SQL port: TLS 1.2 or later. Call it for each connection.
-  [[nodiscard]] std::shared_ptr<const SqlTlsContext> get_sql_context() const;
+  // For the SQL port: TLS 1.2 or later, no client certificate. Call it for each connection.
+  [[nodiscard]] std::shared_ptr<ssl_ctx_st> get_sql_context() const;
 
  private:
   struct Contents {
     Identity identity;
     WallTime expiry_time;
     std::shared_ptr<ssl_ctx_st> peer_context;
-    std::shared_ptr<const SqlTlsContext> sql_context;
+    std::shared_ptr<ssl_ctx_st> sql_context;
   };
 
   TlsCredentials(CredentialFiles files, Contents contents);

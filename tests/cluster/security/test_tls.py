@@ -114,8 +114,14 @@ def test_client_certificate_of_each_key_type_logs_in_through_an_intermediate(
         get_session_user(cluster.nodes[0], user="scanner", **client)
     with (tmp_path / "client.crt").open("a") as file:
         file.write((tmp_path / "middle.crt").read_text())
-    for version in VERSIONS:
+    for version in ["TLSv1.3"] if key_type in ("p384", "p521") else VERSIONS:
         assert get_session_user(cluster.nodes[0], version, user="scanner", **client) == "scanner"
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_host_name_may_contain_an_underscore(cluster, version):
+    node = cluster.nodes[0]
+    assert get_session_user(node, version, host="quorate_db_1", hostaddr=node.host) == "admin"
 
 
 @pytest.mark.parametrize("version", VERSIONS)

@@ -5,7 +5,6 @@
 #include <barrier>
 #include <ctime>
 #include <deque>
-#include <optional>
 #include <random>
 #include <thread>
 #include <vector>
@@ -22,7 +21,6 @@
 #include <unistd.h>
 
 #include "common/assert.h"
-#include "pgwire/tls_session.h"
 #include "transport/tls_credentials.h"
 
 namespace quorate {
@@ -31,8 +29,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // About those of a scan in evening-sort.
-constexpr std::size_t request_size = 220;
-constexpr std::size_t reply_size = 56;
+constexpr int request_size = 220;
+constexpr int reply_size = 56;
 constexpr Duration commit_delay = 16ms;
 constexpr Duration client_poll_interval = 200us;
 // Outcomes reach a loop in batches, from another thread.
@@ -57,54 +55,37 @@ double read_thread_microseconds() {
 }
 
 // One end of a blocking connection, which lasts until the process ends.
-struct Stream final : pgwire::TlsSocket {
-  explicit Stream(int new_descriptor) : descriptor(new_descriptor) {}
-
-  ssize_t receive_bytes(std::span<char> buffer) override {
-    return recv(descriptor, buffer.data(), buffer.size(), 0);
-  }
-  [[nodiscard]] ssize_t send_bytes(std::string_view bytes) const override {
-    return send(descriptor, bytes.data(), bytes.size(), 0);
-  }
-
-  void read_message(std::size_t size) {
+struct Stream {
+  void read_message(int size) const {
     std::array<char, 256> buffer{};
-    std::size_t read_size = 0;
-    if (server_tls) {
-      std::ignore = server_tls->read_bytes(buffer, read_size);
-    } else if (client_tls != nullptr) {
-      SSL_read_ex(client_tls, buffer.data(), buffer.size(), &read_size);
-    } else {
-      read_size = receive_bytes(buffer);
-    }
+    const auto read_size = tls != nullptr ? SSL_read(tls, buffer.data(), buffer.size())
+                                          : recv(descriptor, buffer.data(), buffer.size(), 0);
     QUORATE_ASSERT(read_size == size, "read_size={} differs from size={}", read_size, size);
   }
-  void write_message(std::size_t size) {
+  void write_message(int size) const {
     static constexpr std::array<char, 256> buffer{};
-    std::size_t written_size = 0;
-    if (server_tls) {
-      std::ignore = server_tls->write_bytes({buffer.data(), size}, written_size);
-    } else if (client_tls != nullptr) {
-      SSL_write_ex(client_tls, buffer.data(), size, &written_size);
-    } else {
-      written_size = send_bytes({buffer.data(), size});
-    }
+    const auto written_size = tls != nullptr ? SSL_write(tls, buffer.data(), size)
+                                             : send(descriptor, buffer.data(), size, 0);
     QUORATE_ASSERT(written_size == size, "written_size={} differs from size={}", written_size,
                    size);
   }
 
-  int descriptor;
-  std::optional<pgwire::TlsSession> server_tls;
-  SSL* client_tls = nullptr;
+  int descriptor = -1;
+  SSL* tls = nullptr;
 };
 
 class StreamSet {
  public:
-  Stream& add_stream(int descriptor) {
+  Stream& add_stream(int descriptor, SSL_CTX* context) {
     QUORATE_ASSERT(descriptor >= 0, "cannot open a descriptor: errno={}", errno);
-    Stream& stream = streams_.emplace_back(descriptor);
+    Stream& stream = streams_.emplace_back(Stream{descriptor});
     const int is_enabled = 1;
     setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
+    if (context != nullptr) {
+      stream.tls = SSL_new(context);
+      SSL_set_fd(stream.tls, descriptor);
+      SSL_set_read_ahead(stream.tls, 1);
+    }
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = &stream}};
     epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event);
     return stream;
@@ -125,8 +106,7 @@ class StreamSet {
 
 class EchoLoop {
  public:
-  EchoLoop(const Settings& settings, const std::shared_ptr<const SqlTlsContext>& server_context,
-           SSL_CTX* client_context)
+  EchoLoop(const Settings& settings, SSL_CTX* server_context, SSL_CTX* client_context)
       : settings_(settings) {
     const int listener = socket(AF_INET, SOCK_STREAM, 0);
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -136,18 +116,14 @@ class EchoLoop {
                        getsockname(listener, generic_address, &size) == 0,
                    "cannot listen: errno={}", errno);
     for (int index = 0; index < settings.connections_per_loop; ++index) {
-      Stream& client = client_streams_.add_stream(socket(AF_INET, SOCK_STREAM, 0));
+      Stream& client = client_streams_.add_stream(socket(AF_INET, SOCK_STREAM, 0), client_context);
       QUORATE_ASSERT(connect(client.descriptor, generic_address, size) == 0,
                      "cannot connect: errno={}", errno);
-      Stream& server = server_streams_.add_stream(accept(listener, nullptr, nullptr));
-      if (server_context != nullptr) {
-        server.server_tls.emplace(server_context, server, /*requests_certificate=*/false);
-        client.client_tls = SSL_new(client_context);
-        SSL_set_fd(client.client_tls, client.descriptor);
-        SSL_set_read_ahead(client.client_tls, 1);
-        const std::jthread handshake(
-            [&] { std::ignore = server.server_tls->continue_handshake(); });
-        SSL_connect(client.client_tls);
+      Stream& server =
+          server_streams_.add_stream(accept(listener, nullptr, nullptr), server_context);
+      if (server.tls != nullptr) {
+        const std::jthread handshake([&] { SSL_accept(server.tls); });
+        SSL_connect(client.tls);
       }
       idle_streams_.push_back(&client);
     }
@@ -198,11 +174,11 @@ class EchoLoop {
   const Settings& settings_;
   StreamSet server_streams_;
   StreamSet client_streams_;
-  Stream& outcome_event_ = server_streams_.add_stream(eventfd(0, 0));
+  Stream& outcome_event_ = server_streams_.add_stream(eventfd(0, 0), nullptr);
   std::deque<Stream*> idle_streams_;
 };
 
-std::shared_ptr<const SqlTlsContext> make_server_context() {
+std::shared_ptr<SSL_CTX> make_server_context() {
   const std::filesystem::path directory =
       std::filesystem::temp_directory_path() / fmt::format("quorate-echo-{}", getpid());
   std::ignore = create_certificates(directory, "echo", {{.name = "echo"}}).value();
@@ -212,7 +188,7 @@ std::shared_ptr<const SqlTlsContext> make_server_context() {
 }
 
 void run_benchmark(const Settings& settings) {
-  const std::shared_ptr<const SqlTlsContext> server_context =
+  const std::shared_ptr<SSL_CTX> server_context =
       settings.is_plain ? nullptr : make_server_context();
   SSL_CTX* client_context = settings.is_plain ? nullptr : SSL_CTX_new(TLS_client_method());
   std::barrier start(settings.loop_count);
@@ -221,7 +197,7 @@ void run_benchmark(const Settings& settings) {
   std::vector<std::jthread> threads(settings.loop_count);
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
-      EchoLoop loop(settings, server_context, client_context);
+      EchoLoop loop(settings, server_context.get(), client_context);
       start.arrive_and_wait();
       const MonotonicTime end_time = read_clock() + std::chrono::seconds(settings.duration_s);
       const std::jthread clients([&] { loop.run_clients(end_time); });

@@ -42,7 +42,7 @@ struct MemoryStream final : ByteStream {
     ++write_count;
   }
   [[nodiscard]] bool can_start_tls() const override { return false; }
-  void start_tls(std::shared_ptr<const ClientAccess> /*access*/) override {}
+  void start_tls() override {}
   [[nodiscard]] bool is_encrypted() const override { return false; }
   [[nodiscard]] std::optional<std::string> get_channel_binding() const override { return "hash"; }
 
