@@ -88,6 +88,7 @@ void DegradationMonitor::update_phase(const ReplicaStatus& status, MonotonicTime
   ClusterSample sample{.local = sample_,
                        .may_degrade = node_.get_settings().shed_clients && can_serve(),
                        .node_count = status.view.nodes.size()};
+  const ViewNode* local_node = status.view.find_node(node_.local_node);
   {
     const std::lock_guard lock(peers_mutex_);
     std::map<NodeId, Peer> previous_peers = std::exchange(peers_, {});
@@ -98,6 +99,9 @@ void DegradationMonitor::update_phase(const ReplicaStatus& status, MonotonicTime
       const Peer& peer = peers_[node.id] = previous_peers[node.id];
       if (peer.report.is_serving && current_time - peer.arrival_time < report_lifetime) {
         sample.serving_peers.push_back(peer.report.sample);
+        if (local_node != nullptr && node.descriptor.site == local_node->descriptor.site) {
+          sample.serving_site_peers.push_back(peer.report.sample);
+        }
       }
     }
   }

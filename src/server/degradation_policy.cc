@@ -9,6 +9,10 @@ namespace {
 // Shorter waits cost less than a new login and a longer path.
 constexpr Duration min_slow_wait = std::chrono::milliseconds(25);
 constexpr Duration min_slow_timer_delay = std::chrono::milliseconds(10);
+// A request waits for a processor about six times, so a host that withholds a third of its time
+// doubles the latency while each wait is still short. Within a site, the path gets no longer.
+constexpr Duration min_starved_wait = std::chrono::milliseconds(5);
+constexpr Duration min_starved_timer_delay = std::chrono::milliseconds(1);
 // A slow node waits this many times as long as a peer with room.
 constexpr int slow_ratio = 4;
 constexpr std::uint64_t min_active_session_count = 20;
@@ -26,6 +30,10 @@ bool has_majority(const ClusterSample& sample, const auto& is_match) {
          sample.node_count;
 }
 
+bool is_starved_beside(const ServiceSample& local, const ServiceSample& peer) {
+  return local.timer_delay >= std::max(min_starved_timer_delay, slow_ratio * peer.timer_delay);
+}
+
 bool is_slow(const ClusterSample& sample) {
   const ServiceSample& local = sample.local;
   const auto has_room = [&local](const ServiceSample& peer) {
@@ -39,12 +47,18 @@ bool is_slow(const ClusterSample& sample) {
            (2 * peer.request_count >= local.request_count ||
             local.timer_delay >= std::max(min_slow_timer_delay, slow_ratio * peer.timer_delay));
   };
-  return local.request_wait >= min_slow_wait && local.utilization_percent < busy_percent &&
+  const auto is_better_host = [&](const ServiceSample& peer) {
+    return has_room(peer) && is_starved_beside(local, peer);
+  };
+  const bool is_wait_long = local.request_wait >= min_slow_wait ||
+                            (local.request_wait >= min_starved_wait &&
+                             std::ranges::any_of(sample.serving_site_peers, is_better_host));
+  return is_wait_long && local.utilization_percent < busy_percent &&
          local.active_session_count >= min_active_session_count && has_majority(sample, has_room) &&
          std::ranges::any_of(sample.serving_peers, is_faster);
 }
 
-// The thresholds are half of those of is_slow().
+// The thresholds are half of those of is_slow(), except those of a starved host.
 bool is_healthy(const ClusterSample& sample) {
   const auto is_worse = [&sample](Duration ServiceSample::* member, Duration min_slow_value) {
     return sample.local.*member >= min_slow_value / 2 &&
@@ -53,7 +67,10 @@ bool is_healthy(const ClusterSample& sample) {
            });
   };
   return !is_worse(&ServiceSample::request_wait, min_slow_wait) &&
-         !is_worse(&ServiceSample::timer_delay, min_slow_timer_delay);
+         !is_worse(&ServiceSample::timer_delay, min_slow_timer_delay) &&
+         !has_majority(sample, [&sample](const ServiceSample& peer) {
+           return is_starved_beside(sample.local, peer);
+         });
 }
 
 // Returns whether the condition has held often enough.

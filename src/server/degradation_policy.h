@@ -40,6 +40,8 @@ struct ClusterSample {
   bool may_degrade = true;
   // Of the other nodes that are synced, and neither drained nor degraded.
   std::vector<ServiceSample> serving_peers;
+  // Those of serving_peers that share the site of this node.
+  std::vector<ServiceSample> serving_site_peers;
   // All configured nodes.
   std::size_t node_count = 0;
 };

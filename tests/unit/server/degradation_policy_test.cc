@@ -72,6 +72,27 @@ TEST_F(DegradationPolicyTest, ShortWaitsAreIgnoredWhateverTheirRatio) {
   expect_no_degradation();
 }
 
+TEST_F(DegradationPolicyTest, StarvedHostDegradesOnlyBesideABetterHostOfItsSite) {
+  sample_.local.request_wait = 5ms;
+  sample_.local.timer_delay = 4ms;
+  expect_no_degradation();
+  ServiceSample busy_peer = healthy_sample;
+  busy_peer.utilization_percent = 75;
+  sample_.serving_site_peers = {busy_peer};
+  expect_no_degradation();
+  sample_.serving_site_peers = {healthy_sample};
+  sample_.local.timer_delay = 3ms;
+  expect_no_degradation();
+  sample_.local.timer_delay = 4ms;
+  ASSERT_EQ(run_intervals(4), degraded);
+
+  sample_.local = idle_sample;
+  sample_.local.timer_delay = 4ms;
+  EXPECT_EQ(count_intervals_in_phase(), 10'000);
+  sample_.local = idle_sample;
+  EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
+}
+
 TEST_F(DegradationPolicyTest, NodeWithFewActiveSessionsKeepsThem) {
   sample_.local.active_session_count = 19;
   expect_no_degradation();
