@@ -6,6 +6,8 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
 #include <xxhash.h>
 
 namespace quorate::pgwire {
@@ -24,6 +26,17 @@ constexpr Duration pending_close_lifetime = std::chrono::seconds(3);
 constexpr Duration max_burst_duration = std::chrono::milliseconds(100);
 
 }  // namespace
+
+const std::string& get_loopback_name() {
+  static const std::string name = [] {
+    utsname system{};
+    uname(&system);
+    struct stat network{};
+    stat("/proc/self/ns/net", &network);
+    return fmt::format("{}/{}", system.nodename, network.st_ino);
+  }();
+  return name;
+}
 
 ClientKey make_client_key(std::string_view address, std::string_view user_name,
                           std::string_view database_name, std::string_view application_name) {

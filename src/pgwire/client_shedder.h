@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -18,7 +19,10 @@ namespace quorate::pgwire {
 // Equal on all nodes for the connections of one program.
 using ClientKey = std::uint64_t;
 
-// `address` is empty for a client on the node's own host. Only the leading letters of
+// Stands for the address of a loopback client, which every host and network namespace has.
+[[nodiscard]] const std::string& get_loopback_name();
+
+// Only the leading letters of
 // `application_name` count, because the rest may differ for each connection.
 [[nodiscard]] ClientKey make_client_key(std::string_view address, std::string_view user_name,
                                         std::string_view database_name,

@@ -204,8 +204,8 @@ void Handshake::require_shedder_admission() {
     }
   }
   const ClientKey key =
-      make_client_key(origin_.is_same_host ? "" : origin_.address, request_.user_name,
-                      request_.database_name, application_name);
+      make_client_key(origin_.is_loopback ? get_loopback_name() : origin_.address,
+                      request_.user_name, request_.database_name, application_name);
   const auto decide_login = [&] {
     return origin_.shedder->decide_login(key, SystemClock().get_monotonic_time());
   };

@@ -16,6 +16,7 @@ namespace quorate::pgwire {
 struct ClientOrigin {
   std::string address;
   std::uint16_t port = 0;
+  bool is_loopback = false;
   // From a loopback address, or from the address that it connected to.
   bool is_same_host = false;
   // The client may cancel a statement, but not start a session.

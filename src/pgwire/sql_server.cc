@@ -81,7 +81,7 @@ pgwire::ClientOrigin describe_address(const sockaddr_storage& address, socklen_t
   return {
       .address = std::string(text),
       .port = static_cast<std::uint16_t>(std::stoi(port.data())),
-      .is_same_host = text.starts_with("127.") || text.starts_with("::ffff:127.") || text == "::1"};
+      .is_loopback = text.starts_with("127.") || text.starts_with("::ffff:127.") || text == "::1"};
 }
 
 pgwire::ClientOrigin describe_local_address(int descriptor) {
@@ -189,7 +189,7 @@ struct SqlServer::State final : DescriptorHandler {
 
   void assign_connection(int descriptor, pgwire::ClientOrigin origin) {
     origin.is_same_host =
-        origin.is_same_host || origin.address == describe_local_address(descriptor).address;
+        origin.is_loopback || origin.address == describe_local_address(descriptor).address;
     if (exceeds_socket_limit(descriptor)) {
       ++context.refused_connection_count;
       close(descriptor);

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from cluster import DEFAULT_TIMEOUT, make_cheap_verifier, wait_until
+from cluster import BINARY_DIRECTORY, DEFAULT_TIMEOUT, make_cheap_verifier, wait_until
 from example_proxies import run_example_pooler, run_example_proxy
 from outcomes import fetch_value
 
@@ -175,6 +175,35 @@ def test_session_is_closed_only_once_nothing_binds_it_to_the_node(create_cluster
                     insert_count += 1
     replication.finish()
     assert cluster.nodes[1].execute_sql("SELECT count(*) FROM scans") == [(insert_count,)]
+
+
+def test_local_client_is_not_mistaken_for_those_of_other_hosts(create_cluster, tmp_path):
+    cluster, node = start_cluster(create_cluster, is_emulated=True)
+    script_path = tmp_path / "query.sql"
+    script_path.write_text("SELECT 1")
+
+    def make_local_command(local_node, *arguments):
+        emulator = [BINARY_DIRECTORY / "quorate-emulator", "exec", "--directory", cluster.directory]
+        address = local_node.get_connection_string(application_name="shop")
+        return [*emulator, "--site", local_node.site, "--", *arguments, "-f", script_path, address]
+
+    def is_local_client_served():
+        command = make_local_command(node, "psql")
+        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+    pgbench_command = make_local_command(cluster.nodes[1], "pgbench", "-nC", "-R20", "-T600")
+    with (
+        Clients(node.get_connection_string()).run_clients(),
+        pause_repeatedly(node),
+        subprocess.Popen(pgbench_command) as other_host_client,
+    ):
+        try:
+            wait_until(lambda: not is_local_client_served(), "a login is refused")
+            assert is_local_client_served()
+            assert is_degraded(node)
+            assert other_host_client.poll() is None
+        finally:
+            other_host_client.kill()
 
 
 def test_clients_without_another_node_stay_and_the_setting_ends_degradation(create_cluster):
