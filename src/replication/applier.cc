@@ -2,9 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/experiment.h"
 #include "common/status_macros.h"
-#include "runtime/epoll_loop.h"
 #include "replication/commit_tracer.h"
 #include "replication/ordering/origin.h"
 
@@ -13,7 +11,6 @@ namespace {
 
 // With a second task queued, the apply thread does not wait for the protocol thread.
 constexpr int max_task_count = 2;
-bool is_inline_ = false;
 
 }  // namespace
 
@@ -86,7 +83,7 @@ void Applier::apply_stable_batches() {
     dispatched_sequence_number_ = get_sequence_number();
   }
   const SequenceNumber last_sequence_number = released_sequence_number_;
-  if (is_inline_ || task_count_ == max_task_count || (task_count_ > 0 && installation_) ||
+  if (task_count_ == max_task_count || (task_count_ > 0 && installation_) ||
       !dispatched_sequence_number_ || *dispatched_sequence_number_ >= last_sequence_number) {
     return;
   }
@@ -100,23 +97,6 @@ void Applier::apply_stable_batches() {
   dispatched_sequence_number_ =
       task.batches.empty() ? std::nullopt
                            : std::optional(task.batches.back().get_last_position().sequence_number);
-  if (get_experiment_switch(0) > (parts_.group.get_role() == Role::sequencer ? 1 : 0) &&
-      task_count_ == 1 && !task.batches.empty() && task.batches.size() < 8) {
-    // The second post lets the step's messages leave first.
-    EpollLoop::get_current()->post([this, task = std::move(task)]() mutable {
-      EpollLoop::get_current()->post([this, task = std::move(task)]() mutable {
-        auto result = run_task(std::move(task));
-        is_inline_ = false;
-        parts_.thread.post_deferrable_event(
-            [this, result = std::move(result)](MonotonicTime time) mutable {
-              apply_time_ = time;
-              complete_apply(std::move(result));
-            });
-      });
-    });
-    is_inline_ = true;
-    return;
-  }
   parts_.apply_executor.post([this, task = std::move(task)]() mutable {
     parts_.thread.post_deferrable_event(
         [this, result = run_task(std::move(task))](MonotonicTime time) mutable {

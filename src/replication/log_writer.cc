@@ -3,9 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
-#include "common/experiment.h"
 #include "common/status_macros.h"
-#include "runtime/epoll_loop.h"
 
 namespace quorate {
 namespace {
@@ -66,7 +64,7 @@ void LogWriter::dispatch_write() {
     return;
   }
   parts_.thread.run_async(
-      get_experiment_switch(2) != 0 ? static_cast<Executor&>(*EpollLoop::get_current()) : parts_.log_executor,
+      parts_.log_executor,
       [&log = parts_.log, write = *std::exchange(waiting_write_, std::nullopt)] {
         return perform_write(write, log);
       },

@@ -10,7 +10,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
-#include "common/experiment.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/fiber.h"
 
@@ -94,7 +93,7 @@ class ReadRing final : public DescriptorHandler {
 
   void submit_requests() {
     is_submission_scheduled_ = false;
-    for (; !queued_requests_.empty() && started_count_ < (max_started_count >> get_experiment_switch(3)); ++started_count_) {
+    for (; !queued_requests_.empty() && started_count_ < max_started_count; ++started_count_) {
       const FileRead& read = *queued_requests_.front()->read;
       io_uring_sqe* entry = io_uring_get_sqe(&ring_);
       io_uring_prep_read(entry, read.descriptor, read.buffer.data(),

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/experiment.h"
 #include "group/group_member.h"
 
 namespace quorate {
@@ -44,7 +43,7 @@ bool is_farthest_node(const GroupMember& group) {
 
 BatchPacing compute_batch_pacing(const ReplicaOptions& options, Duration round_trip,
                                  std::size_t pending_count, bool is_farthest) {
-  const Duration interval = std::min(round_trip / batches_per_round_trip, max_batch_interval) * (2 + get_experiment_switch(1)) / 2;
+  const Duration interval = std::min(round_trip / batches_per_round_trip, max_batch_interval);
   if (interval <= options.min_batch_interval) {
     return {options.min_batch_interval, options.min_batch_interval};
   }
