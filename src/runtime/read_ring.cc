@@ -73,7 +73,9 @@ class ReadRing final : public DescriptorHandler {
   }
 
  private:
-  static constexpr unsigned max_started_count = 256;
+  // All loops together stay below a disk's usual queue size of 256. Beyond it, the kernel blocks a
+  // loop or hands its reads to worker threads, and the log's syncs wait behind them.
+  static constexpr unsigned max_started_count = 32;
 
   struct Waiter {
     Fiber& fiber;
