@@ -29,6 +29,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [One estimate for routes and the sequencer](commit-latency-estimate.md)
 - [The sequencer's placement on hosts that pause](sequencer-placement.md)
 - [The commit pipeline](commit-pipeline.md)
+- [One thread per follower](follower-threads.md)
 - [Applying before the local sync](apply-before-sync.md)
 - [Applying commits: RocksDB's memtable against our own table of recent versions](apply-path.md)
 - [Barriers without a log entry](unlogged-barriers.md)

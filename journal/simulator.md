@@ -99,3 +99,8 @@ timeout before it stands. The same million seeds then passed.
 ## The Spin model
 
 The first version did not finish in 100 s. Three reductions brought the two searches to 1.5 and 2.1 million states: data entries only in the first epoch, no record of acknowledgements that precede the opening entry, and forgetting who acknowledged what is already stable. All eleven removed rules still give counterexamples.
+
+## A catch-up that one fetch per round trip cannot finish
+
+Seed 5357 of `partitions` failed at one commit with "timeout waiting until every node commits", and passed once later changes had shifted its draws. The joiner had one fetch of about 500 bytes per 80 ms, or 44 entries a second, while the
+others committed 67. The simulator draws such small fetches to split transfers often; a real fetch is thousands of times larger. Nothing was changed, so another seed can meet this. The fix would be to keep several fetches outstanding when a reply arrives with its notice.

@@ -76,6 +76,18 @@ A refusal before the handshake would be cheap, but the client's role is not know
 `outages.py reconnects` ran once on the same build. All 10,200 further clients had committed after 3.2, 3.3 and 3.3 s, without a timeout. The established clients' median second had a p99 of 68, 89 and 48 ms
 meanwhile, against 26, 33 and 28 before. **That misses the target of 1.5 times.**
 
+## A host that withholds a third of its time
+
+On separate machines at full size, one host withheld 2.9 of 8 cores for minutes, and its node did not degrade. Its clients' p99 was 80 to 110 ms, against 40 on its neighbour. But the 95th percentiles of its waits for a SQL thread and for the
+apply thread were only 7 ms, against 0.4 to 2.3 elsewhere. A request waits for a processor about six times, and a hypervisor takes it away in short pieces, unlike the pauses of `slow_hosts.py`. A 25 ms timer was 1.5 to 6.9 ms late there, and 0.2 to 1.0 elsewhere.
+
+So 5 ms are now enough, if a node of the same site has room and a timer that is a quarter as late. The timer keeps a node's own clients from being the cause. The site matters because a move to another one costs more than such a host does.
+The host had recovered before the next run, so **this rule has only unit tests**. In that run of five minutes, with 0.2 to 0.4 cores withheld, it degraded no node.
+
+## Independent testing
+
+A model found that all clients on their node's own host shared one key. With an application beside each node, the healthy hosts' logins passed for the move of the slow host's, which was then refused for as long as the degradation lasted.
+
 ## Not covered
 
 A slow link, and a disk whose reads are slow, raise neither wait until the node lags. The storage does not time its reads, and a request's total time on disk depends on its query.

@@ -45,3 +45,44 @@ The five servers used 226 µs of processor time for each write, 149 of them in t
 4. **The sequencer moved three times,** and spent a minute in west. The first of those handovers cited an estimate of 171 ms.
 
 Every server had three idle cores, so the machines were not busy: the work to do is on the tail. An earlier run of 0.5.0 on other hosts had 227 µs for each write, so the restored speed work shows no gain at this size. The stale profile may be part of that; two single runs on different hosts cannot tell.
+
+**Method.** The machines and data of the first table, in builds without a profile, and without the data check. The waits are from `perf`'s record of every context switch.
+
+**At saturation they wait for a processor, and for nothing else.** The cluster carried 141,500 writes a second. A node's four loops ran for 3.1 to 3.4 cores and were runnable for 0.3 to 0.8 more, while 1.1 to 2.2 cores were idle. They were preempted 4,000 to 6,000 times a second. All mutexes together cost under 1% of their time, and the
+disk's full queue under 0.1%.
+
+**More loops do not help.** Two runs each, alternating, at 60,000 a second. Central-1's host withheld 1.8 to 3.3 cores throughout.
+
+| Loops | Cores running; runnable, on a healthy follower | After east's loss, on central-2 and west-1 | The slowest node's p99 after that loss |
+|---|---|---|---|
+| **4** | 1.7 to 1.9; 0.2 to 0.5 | 2.5 to 2.7; 0.5 to 0.8 | 170 to 270 ms for 30 s, and then 2 s; up to 3.3 s |
+| 6 | 1.8 to 2.0; 0.3 to 0.9 | 2.7 to 2.9; 0.8 to 2.1 | Up to 3.9 s; up to 8.7 s |
+
+Three nodes need about 5.5 cores each, tunnels included, and central-1 had 5. No node can send its clients away then, because the other two are no majority and have little room. **So 100 ms without east is missed, and what stands in the way is processor time per write.**
+Each of those runs also had 72 to 132 failed writes; their reasons were not read.
+
+**A stalled disk does not block the loops.** Six stalls of 0.4 or 1.5 s delayed the node's scans for as long. `SELECT 1` beside them took at most 55 ms.
+
+**Fewer reads in flight are faster.** With 256 per loop, the device's queue of 256 overflows, and the kernel hands reads to worker threads. With 32, switched every 4 s, the five nodes' saturated rate went from 139,600 to 145,700 a second, and each node's p99 from 110 to 163 ms to 106 to 147. That is kept.
+
+**The profile of a SQL loop at the peak is flat.** Point reads of the storage have 16% and ranges 5, submitting disk reads 11, `epoll` and sleeping 8, `send` 7, the commit 7, interrupts 5, Bind 4 and `recv` 2.
+
+## With compiled requests and the new placement
+
+Two runs of 4 and 5 minutes on the same machines, in builds without a profile, and without the data check. No write failed.
+
+| | east-1 | east-2 | central-1 | central-2 | west-1 |
+|---|---|---|---|---|---|
+| **First run: 27 / 92 ms.** Write p50 / p99 | 25 / 60 | 23 / 46 | 33 / **146** | 23 / 46 | 38 / 57 |
+| Floor | 17 / 38 | 17 / 32 | 22 / 68 | 17 / 30 | 29 / 44 |
+| Cores withheld; in the worst minute | 0.3; 0.5 | 0.4; 0.6 | **1.9; 2.8** | 0.3; 0.4 | 0.2; 0.2 |
+| Share of the time as sequencer | 0 | 53% | 0 | 47% | 0 |
+| **Second run: 24 / 52 ms.** Write p50 / p99 | 23 / 42 | 22 / 39 | 22 / 49 | 22 / 39 | 32 / 66 |
+| Floor | 16 / 26 | 15 / 25 | 17 / 32 | 15 / 25 | 26 / 44 |
+| Cores withheld | 0.3 | 0.2 | 0.4 | 0.2 | 0.4 |
+| Share of the time as sequencer | 0 | 0 | 100% | 0 | 0 |
+| Cores: the server computes; of those, the SQL loops | 2.7; 1.8 | 2.6; 1.8 | 3.2; 1.8 | 2.6; 1.7 | 2.7; 1.8 |
+| Idle, or waiting for the disk | 3.5 | 3.8 | 2.8 | 3.8 | 3.5 |
+
+In the second run every node is within 1.6 times its floor, and the west sets the overall p99. In the first, the sequencer left the slow host within 25 s of the start, but its clients stayed; that led to [a lower threshold](slow-nodes.md#a-host-that-withholds-a-third-of-its-time).
+The servers took 229 µs per write, so compiled requests showed no gain at this size.
