@@ -88,11 +88,12 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
   retire_snapshot();
 }
 
-void Transaction::State::retire_snapshot() {
+void Transaction::State::retire_snapshot(bool is_before_recheck) {
   if (query_reads.is_empty() && views.empty()) {
     return;
   }
-  ReadSet& earlier_reads = read_committed->earlier_reads.select_read_set(snapshot);
+  ReadSet& earlier_reads =
+      read_committed->earlier_reads.select_read_set(snapshot, is_before_recheck);
   earlier_reads.add_all(query_reads);
   query_reads.clear();
   redirect_cursors(query_reads, &earlier_reads);

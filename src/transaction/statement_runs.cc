@@ -80,7 +80,7 @@ void move_within_statement(Transaction::State& state) {
   read_committed.write_reads.add_expiries(read_committed.write_deadlines);
   state.finish_write_reads(/*is_discarded=*/false);
   state.locks.prepare_view_change();
-  state.retire_snapshot();
+  state.retire_snapshot(/*is_before_recheck=*/state.statement_run == StatementRun::final);
   if (!state.statement_catalog_snapshot &&
       latest->get_catalog_version() != state.snapshot->get_catalog_version()) {
     state.statement_catalog_snapshot = state.snapshot;
@@ -200,6 +200,10 @@ void Transaction::refresh_for_final_run() {
   }
   if (!state.refresh_snapshot()) {
     throw ConflictError({}, {}, get_snapshot_sequence_number());
+  }
+  // If the snapshot has stayed, these are reads of earlier statements, which no recheck renews.
+  if (!state.query_reads.is_empty()) {
+    state.retire_snapshot();
   }
 }
 

@@ -509,7 +509,9 @@ CommitResult Transaction::commit(const CommitOptions& options) {
     state.reads.add_expiry(state.query_reads.get_earliest_expiry());
   }
   if (state.read_committed && is_migration) {
-    state.read_committed->earlier_reads.validate_reads(*state.snapshot);
+    state.read_committed->earlier_reads.validate_reads(*state.snapshot, [&](std::string_view key) {
+      return state.writes.contains_key(key) || state.locks.holds_lock(key, LockMode::row_share);
+    });
     state.read_committed->earlier_reads.copy_reads(state.reads);
   }
   return state.catalog_merger != nullptr ? CatalogMerge(*this).commit_with_merges(options)

@@ -142,7 +142,7 @@ struct Transaction::State final : RunningTransaction {
   // Takes the place of compare_with_snapshot() at READ COMMITTED.
   void leave_snapshot(const Snapshot& latest);
   // The part of that which validates nothing.
-  void retire_snapshot();
+  void retire_snapshot(bool is_before_recheck = false);
   // Both continue at IsolationLevel::snapshot. The second is for a schema change.
   void leave_read_committed();
   void keep_snapshot();

@@ -35,11 +35,11 @@ class SnapshotComparison final : public CommitHistory {
   // The same for encoded reads.
   void validate_reads(std::string_view reads) { throw_if_conflict(find_first_conflict(reads)); }
   void validate_key(std::string_view key) { throw_if_conflict(find_conflict({.key = key})); }
+  void throw_if_conflict(const std::optional<Verdict>& verdict) const;
   // The keys and rows compared so far.
   [[nodiscard]] std::uint64_t get_compared_count() const { return compared_count_; }
 
  private:
-  void throw_if_conflict(const std::optional<Verdict>& verdict) const;
   [[nodiscard]] std::optional<Verdict> find_range_conflict(KeyRange range);
   void validate_keys(std::span<const std::string_view> keys);
   void validate_key_group(std::span<const std::string_view> keys);

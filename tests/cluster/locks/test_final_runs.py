@@ -177,6 +177,42 @@ def test_long_statement_stays_speculative(sessions):
     assert block.execute(query).fetchall() == [(9000,)]
 
 
+@pytest.mark.parametrize(
+    ("earlier_statement", "statement", "expected_sqlstate"),
+    [
+        ("SELECT 1", ADD_FOUR, SUCCESS),
+        ("SELECT 1", UPDATE_LIGHT, SUCCESS),
+        ("SELECT 1", UPSERT.format("9, 1"), SUCCESS),
+        ("SELECT 1", "SELECT n FROM parcels FOR UPDATE", SUCCESS),
+        ("INSERT INTO scans SELECT 1, id, n FROM parcels", ADD_FOUR, "40001"),
+    ],
+    ids=["key", "range", "upsert", "row_lock", "stale_copy"],
+)
+def test_schema_change_follows_recheck(sessions, earlier_statement, statement, expected_sqlstate):
+    sessions.create_schema(SCHEMA)
+    holder = sessions.begin_block(0, ADD_FOUR)
+    waiter = sessions.begin_block(1, f"{earlier_statement}; {FORCE_FINAL_RUN}")
+    call = sessions.start_blocked_statement(waiter, statement, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert try_execute(waiter, "TRUNCATE slots; COMMIT").sqlstate == expected_sqlstate
+
+
+def test_locked_row_is_skipped_after_own_write_of_later_version(sessions):
+    sessions.create_schema(
+        f"""{SCHEMA}; CREATE FUNCTION ship(i int, old_n int) RETURNS int LANGUAGE sql AS
+            'UPDATE parcels SET n = old_n + 10 WHERE id = i;
+             UPDATE parcels SET depot = 3 WHERE id = i + 1; SELECT i'"""
+    )
+    holder = sessions.begin_block(0, "UPDATE parcels SET n = 50 WHERE id = 2")
+    waiter = sessions.begin_block(1, FORCE_FINAL_RUN)
+    query = "SELECT ship(id, n) FROM (SELECT * FROM parcels ORDER BY id FOR UPDATE) locked"
+    call = sessions.start_blocked_statement(waiter, query, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert fetch_value(waiter, "SELECT n FROM parcels WHERE id = 2") == 50
+
+
 def test_copy_reports_deleted_parent(sessions):
     sessions.create_schema(SCHEMA)
     holder = sessions.begin_block(0, "DELETE FROM depots WHERE id = 3")
