@@ -54,6 +54,14 @@ A changed primary key looks like a deletion. The first build skipped such a row,
 Independent testing (a model) found a lost row in the first build: `UPDATE t SET id = id + 1` gave a concurrently deleted key to another row, and then took
 the scan's old row at that key for its own write. The comparison now ignores the writes that follow the view.
 
+A block that changes the schema validates its earlier reads. A final run's scan has read the version before the recheck, so such a block always got 40001 after a wait.
+`EarlierReads` now keeps those reads apart, and ignores their locked keys.
+
+## Statements that arrive together
+
+A write without an effect confirms its reads with a barrier. Statements that the node had received before one barrier share it, since their client cannot have
+acted on a later commit. Deferring all confirmations to the end of a pipeline would have needed results that can be withdrawn. The limit of 100 ms keeps a statement after a sleep current.
+
 ## Generated keys
 
 | How to recognize one | Verdict |

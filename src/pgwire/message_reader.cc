@@ -123,6 +123,7 @@ bool MessageReader::fill_buffer(std::size_t required_size) {
       return false;
     }
     end_ += byte_count;
+    ++receive_count_;
   }
   return true;
 }

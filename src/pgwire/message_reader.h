@@ -68,6 +68,8 @@ class MessageReader {
   [[nodiscard]] bool may_continue_pipeline() const {
     return last_type_ == 'E' && (begin_ == end_ || buffer_[begin_] != 'S');
   }
+  // Increases whenever bytes arrive.
+  [[nodiscard]] std::uint64_t get_receive_count() const { return receive_count_; }
   void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   [[nodiscard]] std::string_view get_buffered_bytes() const {
@@ -92,6 +94,7 @@ class MessageReader {
   std::size_t end_ = 0;
   // Of the unconsumed bytes.
   std::size_t previewed_size_ = 0;
+  std::uint64_t receive_count_ = 0;
   char last_type_ = 0;
   std::function<void(std::size_t)> check_memory_;
 };

@@ -52,6 +52,9 @@ class ProtocolChannel final : public sql::ClientChannel {
   }
   [[nodiscard]] bool has_copy_input() override { return reader_.has_input(); }
   void preview_binds(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;
+  [[nodiscard]] std::uint64_t get_receive_count() const override {
+    return reader_.get_receive_count();
+  }
   [[nodiscard]] bool may_continue_pipeline() const override {
     return reader_.may_continue_pipeline();
   }

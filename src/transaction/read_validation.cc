@@ -81,13 +81,18 @@ void Transaction::validate_reads_after_grants() {
   }
 }
 
+void Transaction::set_receive_count(std::uint64_t receive_count) {
+  state_->receive_count = receive_count;
+}
+
 void Transaction::validate_reads(ReadScope scope) {
   State& state = *state_;
   // A replay's outcome is certified and ordered even when it is an error.
   if (state.is_replay) {
     return;
   }
-  const SequenceNumber barrier_sequence_number = state.wait_for_barrier();
+  const SequenceNumber barrier_sequence_number =
+      scope == ReadScope::statement ? state.wait_for_request_barrier() : state.wait_for_barrier();
   state.record_cursor_ranges();
   ++state.services.counters.revalidation_count;
   try {

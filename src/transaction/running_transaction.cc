@@ -14,6 +14,10 @@
 namespace quorate {
 namespace {
 
+// A statement that follows a sleep or a long one gets a barrier of its own, which also advances the
+// expiry clock.
+constexpr Duration max_request_barrier_age = std::chrono::milliseconds(100);
+
 bool may_include_written_key(const OrderedTail& tail, const WriteBuffer& writes) {
   for (const OrderedCommit& commit : tail.commits) {
     for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
@@ -53,6 +57,15 @@ SequenceNumber RunningTransaction::wait_for_barrier() const {
       wait_for_barrier_outcome(services, client, BarrierScope::commits_and_time);
   throw_if_unavailable(outcome.kind);
   return outcome.sequence_number;
+}
+
+SequenceNumber RunningTransaction::wait_for_request_barrier() {
+  if (receive_count == 0 || receive_count != request_barrier_.receive_count ||
+      SystemClock().get_monotonic_time() - request_barrier_.end_time > max_request_barrier_age) {
+    const SequenceNumber sequence_number = wait_for_barrier();
+    request_barrier_ = {receive_count, sequence_number, SystemClock().get_monotonic_time()};
+  }
+  return request_barrier_.sequence_number;
 }
 
 std::shared_ptr<const Snapshot> RunningTransaction::get_latest_snapshot() const {

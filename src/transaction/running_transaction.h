@@ -26,6 +26,8 @@ struct RunningTransaction : Workspace {
   // Waits until this node has applied every commit acknowledged so far. Returns the barrier's
   // entry.
   [[nodiscard]] SequenceNumber wait_for_barrier() const;
+  // The same for the commits that were acknowledged before the client sent the running statement.
+  SequenceNumber wait_for_request_barrier();
   // Throws NotSyncedError if it precedes `snapshot`.
   [[nodiscard]] std::shared_ptr<const Snapshot> get_latest_snapshot() const;
   // Throws ConflictError if a read of anything but a row differs in this node's latest snapshot.
@@ -75,6 +77,17 @@ struct RunningTransaction : Workspace {
   std::uint64_t release_position = 0;
   PendingRefresh pending_refresh = PendingRefresh::none;
   UncommittedKeys uncommitted_keys;
+  // See Transaction::set_receive_count().
+  std::uint64_t receive_count = 0;
+
+ private:
+  struct RequestBarrier {
+    std::uint64_t receive_count = 0;
+    SequenceNumber sequence_number;
+    MonotonicTime end_time;
+  };
+
+  RequestBarrier request_barrier_;
 };
 
 }  // namespace quorate

@@ -204,6 +204,9 @@ class Transaction {
   // The same, but throws ConflictError if nothing can be retried.
   [[noreturn]] void require_retry(RetryReason reason);
 
+  // Call before each statement of a block. Those with one `receive_count`, other than zero, share
+  // the barrier that confirms their negative answers: their client had sent them all before it.
+  void set_receive_count(std::uint64_t receive_count);
   // Waits for a barrier, and throws ConflictError if a read is stale. Call it before reporting an
   // error or a missing row to a write.
   void validate_reads(ReadScope scope);

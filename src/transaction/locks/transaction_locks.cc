@@ -97,7 +97,7 @@ void TransactionLocks::wait_for_statement_barrier() {
     lock->second.handle->wait_for_report();
     throw_if_lock_failed(requester_.wait_for_decision(*lock->second.handle));
   } else {
-    std::ignore = transaction_.wait_for_barrier();
+    transaction_.wait_for_request_barrier();
   }
   has_statement_barrier_ = true;
 }

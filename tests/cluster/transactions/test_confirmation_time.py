@@ -1,4 +1,6 @@
-"""The confirmation of a skipped row compares no more rows as its block grows."""
+"""What the confirmation of a skipped row costs, in compared rows and in barriers."""
+
+import time
 
 import pytest
 from outcomes import try_execute
@@ -25,6 +27,22 @@ def test_confirmation_of_skipped_row_does_not_grow_with_block(create_cluster, sk
     small_block_count = count_compared_rows()
     connection.execute("INSERT INTO scans SELECT generate_series(1, 20000) ON CONFLICT DO NOTHING")
     assert 0 < count_compared_rows() < 2.5 * small_block_count
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+def test_statements_that_arrive_together_share_a_barrier(start_cluster, level):
+    connection = start_cluster(emulate_network=True).execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY)", f"BEGIN ISOLATION LEVEL {level}"
+    )
+    statement = "DELETE FROM scans WHERE id > 0;"
+
+    def measure_duration(queries):
+        start_time = time.monotonic()
+        for query in queries:
+            connection.execute(query)
+        return time.monotonic() - start_time
+
+    assert measure_duration([statement * STATEMENT_COUNT]) < measure_duration([statement] * 30)
 
 
 @pytest.mark.parametrize(

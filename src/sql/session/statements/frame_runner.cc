@@ -182,6 +182,9 @@ class FrameRunner final : public RetryController {
     session_.statement_retry_count = retry_count_;
     StatementContext& context = session_.environment.get_context();
     context.has_empty_skipping_search = false;
+    if (context.is_in_block) {
+      get_attempt().set_receive_count(session_.channel.get_receive_count());
+    }
     const ScopedAssignment can_refresh(context.can_refresh_snapshot, began_at_read_committed_);
     const ScopedAssignment can_replace_catalog(context.can_replace_catalog,
                                                portal_ != nullptr && !is_utility());
