@@ -338,23 +338,13 @@ bool LockClient::has_independent_blocker(LockRequest request, LockId owner) cons
   request.id.client = owner.client;
   request.owner_number = owner.number;
   const std::scoped_lock lock(mutex_);
-  const auto waits_for_owner = [&](const LockRequest& waiter) {
-    const auto is_own = [owner](const LockRequest& holder) { return holder.get_owner() == owner; };
-    for (std::size_t index = 0; index < waiter.intervals.size(); ++index) {
-      if (table_copy_.find_held_key(waiter.intervals[index].get_range(), waiter.get_mode(index),
-                                    is_own)) {
-        return true;
-      }
-    }
-    return false;
-  };
-  std::set<LockId> visited_ids;
-  bool is_found = false;
-  table_copy_.visit_blockers(
-      {std::move(request)}, /*visits_only_first=*/false, [&](const LockRequest& blocker) {
-        is_found = is_found || (visited_ids.insert(blocker.id).second && !waits_for_owner(blocker));
-      });
-  return is_found;
+  return table_copy_.has_independent_blocker(request);
+}
+
+bool LockClient::has_independent_blocker(KeyRange range, LockMode mode, LockId owner,
+                                         LockQueues::DependencyCache& cache) const {
+  const std::scoped_lock lock(mutex_);
+  return table_copy_.has_independent_blocker(range, mode, owner, cache);
 }
 
 bool LockClient::is_being_removed(std::string_view key, LockId owner) const {

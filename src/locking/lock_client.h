@@ -121,6 +121,8 @@ class LockClient {
   // Whether `request` would wait for a request that does not itself wait for a lock of `owner`. The
   // sequencer lets it pass the others.
   [[nodiscard]] bool has_independent_blocker(LockRequest request, LockId owner) const;
+  [[nodiscard]] bool has_independent_blocker(KeyRange range, LockMode mode, LockId owner,
+                                             LockQueues::DependencyCache& cache) const;
   // Whether a READ COMMITTED block other than that of `owner` has removed the key.
   [[nodiscard]] bool is_being_removed(std::string_view key, LockId owner) const;
   // The granted requests of other owners that conflict with `request`.

@@ -270,6 +270,37 @@ bool LockQueues::is_blocked(const LockRequest& request, LockRank rank) const {
   return false;
 }
 
+bool LockQueues::has_independent_blocker(KeyRange range, LockMode mode, LockId owner,
+                                         DependencyCache& cache) const {
+  const auto is_own = [owner](const LockRequest& holder) { return holder.get_owner() == owner; };
+  const auto waits_for_owner = [&](const LockRequest& waiter) {
+    const auto [entry, is_new] = cache.try_emplace(waiter.id, false);
+    for (std::size_t index = 0; is_new && !entry->second && index < waiter.intervals.size();
+         ++index) {
+      entry->second =
+          find_held_key(make_range(waiter.intervals[index]), waiter.get_mode(index), is_own)
+              .has_value();
+    }
+    return entry->second;
+  };
+  const auto is_independent = [&](const LockRequest& other) {
+    return can_block(other, owner) && !waits_for_owner(other);
+  };
+  return is_blocked(range, mode, owner, front_rank) ||
+         find_conflict(range, mode, back_rank, is_independent).has_value();
+}
+
+bool LockQueues::has_independent_blocker(const LockRequest& request) const {
+  DependencyCache cache;
+  for (std::size_t index = 0; index < request.intervals.size(); ++index) {
+    if (has_independent_blocker(make_range(request.intervals[index]), request.get_mode(index),
+                                request.get_owner(), cache)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void LockQueues::visit_blockers(const QueuedLock& lock, bool visits_only_first,
                                 absl::FunctionRef<void(const LockRequest&)> visit) const {
   const LockRequest& request = lock.request;

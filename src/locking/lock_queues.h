@@ -58,6 +58,12 @@ class LockQueues {
   // selects one key.
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner, LockRank rank) const;
   [[nodiscard]] bool is_blocked(const LockRequest& request, LockRank rank) const;
+  // By request: whether it waits for a lock that one owner holds.
+  using DependencyCache = std::map<LockId, bool>;
+  // As is_blocked() at the back, but ignores the waiters that wait for a lock of `owner`.
+  [[nodiscard]] bool has_independent_blocker(KeyRange range, LockMode mode, LockId owner,
+                                             DependencyCache& cache) const;
+  [[nodiscard]] bool has_independent_blocker(const LockRequest& request) const;
   using RequestPredicate = absl::FunctionRef<bool(const LockRequest&)>;
   // A key in `range` that a selected request holds in a mode which conflicts with `mode`.
   [[nodiscard]] std::optional<std::string_view> find_held_key(KeyRange range, LockMode mode,

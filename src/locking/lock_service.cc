@@ -233,8 +233,8 @@ void LockService::release_locks(std::uint64_t client, std::span<const std::uint6
         lock != nullptr && lock->is_granted() && lock->request.is_explicit()) {
       early_grants_.record_release(lock->request);
     }
-    table_.remove_lock({client, number}, LockState::released);
   }
+  table_.release_locks(client, numbers);
 }
 
 Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_set,

@@ -17,6 +17,11 @@ bool is_small_retry_lock(const LockRequest& request) {
          request.intervals.size() <= max_interval_count;
 }
 
+// Whether its release may let a retry pass other waiters.
+bool allows_overtaking(const LockRequest& holder) {
+  return is_small_retry_lock(holder) || holder.is_sequencer_turn();
+}
+
 }  // namespace
 
 void LockTable::acquire_lock(LockRequest request, bool may_wait) {
@@ -30,7 +35,10 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
                                 std::ranges::all_of(request.intervals, is_held)
                             ? front_rank
                             : back_rank;
-  const bool is_blocked = queues_.is_blocked(request, rank);
+  // If it could wait, break_cycle() would let it pass the requests that wait for its owner.
+  const bool passes_dependents = !may_wait && request.kind == LockKind::modification;
+  const bool is_blocked = queues_.is_blocked(request, rank) &&
+                          (!passes_dependents || queues_.has_independent_blocker(request));
   if (is_blocked ? !may_wait : request.kind == LockKind::probe) {
     refuse_lock(id, is_blocked ? LockState::unavailable : LockState::released);
     return;
@@ -48,8 +56,7 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
 void LockTable::remove_lock(LockId id, LockState state) {
   if (const QueuedLock* lock = queues_.find_lock(id)) {
     std::vector<LockId> waiter_ids;
-    if (lock->is_granted() &&
-        (is_small_retry_lock(lock->request) || lock->request.is_sequencer_turn())) {
+    if (lock->is_granted() && allows_overtaking(lock->request)) {
       queues_.visit_waiters(*lock, /*includes_indirect=*/true, [&](const QueuedLock& waiter) {
         if (waiter_ids.size() < max_overtaking_candidate_count &&
             is_small_retry_lock(waiter.request)) {
@@ -66,6 +73,19 @@ void LockTable::remove_lock(LockId id, LockState state) {
       }
     }
   }
+}
+
+void LockTable::release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers) {
+  for (const std::uint64_t number : numbers) {
+    const QueuedLock* lock = queues_.find_lock({client, number});
+    if (lock != nullptr && lock->is_granted() && !allows_overtaking(lock->request)) {
+      erase_lock(*lock, LockState::released);
+    } else {
+      restore_invariants();
+      remove_lock({client, number}, LockState::released);
+    }
+  }
+  restore_invariants();
 }
 
 bool LockTable::prefer_lock(LockId id) {

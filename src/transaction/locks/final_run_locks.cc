@@ -50,6 +50,16 @@ void TransactionLocks::reserve_locks_after(std::uint64_t position) {
   }
 }
 
+bool TransactionLocks::is_reservation_blocked(KeyRange keys, LockMode mode,
+                                              LockQueues::DependencyCache& cache) {
+  const TransactionServices& services = transaction_.services;
+  // An earlier sequencer lets only a request that may wait pass the waiters for its owner.
+  return services.channel->get_cluster_version() < ClusterVersion::v6
+             ? services.lock_client.is_blocked(keys, mode, requester_.get_owner())
+             : services.lock_client.has_independent_blocker(keys, mode, requester_.get_owner(),
+                                                            cache);
+}
+
 void TransactionLocks::try_reserve_keys(LockRequest request) {
   if (std::unique_ptr<LockHandle> handle =
           request.intervals.empty() ? nullptr : request_lock({request, LockWaitPolicy::no_wait})) {
@@ -64,13 +74,13 @@ void TransactionLocks::reserve_expected_keys() {
   }
   const LockRequest expected = std::exchange(*expected_keys_, {.kind = LockKind::modification});
   LockRequest request{.kind = LockKind::modification};
+  LockQueues::DependencyCache cache;
   for (std::size_t index = 0; index < expected.intervals.size(); ++index) {
     const KeyInterval& keys = expected.intervals[index];
     const LockMode mode = expected.get_mode(index);
     if (held_locks_.find_lock(keys, mode).lock == nullptr &&
         !get_reserved_locks().covers_keys(keys, mode)) {
-      const bool is_blocked = transaction_.services.lock_client.is_blocked(keys.get_range(), mode,
-                                                                           requester_.get_owner());
+      const bool is_blocked = is_reservation_blocked(keys.get_range(), mode, cache);
       append_interval(is_blocked ? *expected_keys_ : request, keys, mode);
     }
   }
@@ -119,12 +129,12 @@ bool TransactionLocks::is_row_available(std::string_view key, LockMode mode) con
 }
 
 void TransactionLocks::acquire_write_locks(LockRequest request) {
+  LockQueues::DependencyCache cache;
   // After a wait, the first expected key that the run needs brings the others back.
   if (const KeyInterval& keys = request.intervals.front();
       expected_keys_ && !is_row_available(keys.begin, request.get_mode(0)) &&
       std::ranges::count(expected_keys_->intervals, keys) > 0 &&
-      !transaction_.services.lock_client.is_blocked(keys.get_range(), request.get_mode(0),
-                                                    requester_.get_owner())) {
+      !is_reservation_blocked(keys.get_range(), request.get_mode(0), cache)) {
     reserve_expected_keys();
   }
   write_dependencies_->add_table_keys(request);
@@ -167,11 +177,12 @@ bool TransactionLocks::lock_new_keys(std::span<const std::string> keys, LockMode
 
 void TransactionLocks::reserve_written_rows(std::span<const std::string> keys, LockMode mode) {
   std::vector<std::string> free_keys;
+  LockQueues::DependencyCache cache;
   for (const std::string& key : keys) {
     if (key.empty() || !needs_row_lock(key, mode) || is_row_available(key, mode)) {
       continue;
     }
-    if (is_locked_by_other(key, mode)) {
+    if (is_locked_by_other(key, mode) && is_reservation_blocked({key, {}}, mode, cache)) {
       break;
     }
     free_keys.push_back(key);

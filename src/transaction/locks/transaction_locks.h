@@ -296,6 +296,9 @@ class TransactionLocks {
   // Acquires `request` together with the keys of its tables.
   void acquire_write_locks(LockRequest request);
   // Adds `request` to reserved_locks_ if it is free.
+  // Whether the sequencer would refuse try_reserve_keys(), as far as this node knows.
+  [[nodiscard]] bool is_reservation_blocked(KeyRange keys, LockMode mode,
+                                            LockQueues::DependencyCache& cache);
   void try_reserve_keys(LockRequest request);
   // Returns a request that is granted or final. See WriterExclusionMode::online.
   [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);

@@ -170,6 +170,26 @@ def test_final_run_requests_rows_together(sessions):
     assert block.execute(query).fetchall() == [(952,), (1024,), (1024,)]
 
 
+@pytest.mark.parametrize("value", ["n + 1", "increment(n)"])
+def test_rows_are_locked_in_batches_ahead_of_a_waiter(sessions, value):
+    sessions.create_schema(
+        """CREATE TABLE counters (id int PRIMARY KEY, n int);
+           INSERT INTO counters SELECT generate_series(1, 1500), 0;
+           CREATE FUNCTION increment(n int) RETURNS int LANGUAGE plpgsql
+           AS 'BEGIN RETURN n + 1; END'"""
+    )
+    holder = sessions.begin_block(0, "UPDATE counters SET n = 1 WHERE id = 1")
+    first, second = sessions.begin_block(1), sessions.begin_block(1)
+    first_call = sessions.start_blocked_statement(first, f"UPDATE counters SET n = {value}", holder)
+    second_call = sessions.start_blocked_statement(second, "UPDATE counters SET n = n + 1", holder)
+    holder.execute("COMMIT")
+    assert first_call.result().sqlstate == SUCCESS
+    assert fetch_value(first, "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()") < 20
+    first.execute("COMMIT")
+    assert second_call.result().sqlstate == SUCCESS
+    assert fetch_value(second, "SELECT sum(n) FROM counters") == 3001
+
+
 def test_long_statement_stays_speculative(sessions):
     sessions.create_schema("CREATE TABLE counters AS SELECT generate_series(1, 9000) AS n")
     block = sessions.begin_block(0, "UPDATE counters SET n = 0")
