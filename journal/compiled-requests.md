@@ -85,10 +85,11 @@ The gain is a third of the prototype's. A profile of the five nodes' loops with 
 | Starting, driving and resetting operators | 3.5 |
 | Parameters and messages | 1.6 |
 | Encoding the write-set, and testing for hot rows | 1.1 |
-| The general path: reroutes, and the 3% of scans that are replayed | 7.5 |
+| The general path: blocks, and the replays of hot rows | 7.5 |
 | The connection's own code, mostly prefetching at the request and at its outcome | 2.4 |
 | The loop, and starting fibers | 3.1 |
 | The allocator | 3.1 |
 
 The prototype had no operators, statistics or session, and decoded only two columns. Straight-line code for point writes could save 3 us, as a second executor. No other part is larger.
+Omitting the prefetch at the outcome cost 2% more.
 Inserts with a foreign key are not compiled, because their commit claims the referenced rows.
