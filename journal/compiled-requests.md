@@ -46,9 +46,13 @@ A unit test compares the results and write-sets of random calls with those of an
 | Setup | SQL loops, general | Compiled | All threads, general | Compiled |
 |---|---|---|---|---|
 | Three nodes of one loop, 12,000 a second, test build, busy machine | 84.9 (80 to 95) | 73.2 (69 to 85) | 199 | 184 |
+| One node with 6 million parcels and their events in 600 MB, 12,000 a second, test build, busy machine | 111.3 (95 to 126) | 102.4 (95 to 118) | | |
 | Five nodes, 60,000 a second, release build with a stale profile, 1.8 processors stolen | 89.2 (81 to 100) | 81.1 (70 to 93) | 167 | 168 |
 
-Both had GnuTLS. A second run of the five nodes stalled under steal, and gave no figure. Full-size data was not measured.
+All had GnuTLS. A second run of the five nodes stalled under steal, and gave no figure.
+
+A disk read neither leaves nor repeats the compiled path. The node under the memory limit completed 1.02 compiled requests per commit and abandoned 0.01, with the same reads and prefetches.
+The gain is the same 9 us there, but a smaller share. Two separate runs on five machines with 33 GB did not show it: both took about 140 us per write in the loops.
 
 `tests/benchmarks/request_cpu.py` on that 32-core machine: one node, 16 clients without TLS, us per transaction, medians of three short runs. PostgreSQL 15 ran without `fsync`.
 
