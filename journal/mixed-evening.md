@@ -52,3 +52,50 @@ Commit `3676f23e` alternated with `47a77e71` at 25,000/s, on such a machine and 
 | Servers' CPU per write, us | 353; 336; 339 | 283; 291; 301 |
 
 So the triggers caused the collapse. Scans still have a p99 of 90 ms, while counters, which no backlog writes, have 31. That fits scans that wait for a backlog's locks, but was not traced.
+
+## With reports, parked replays and replays of rows
+
+The same command, on two such machines. Cells are p99 in milliseconds. No transaction failed, and every data check passed. The profile was not recorded again, and other
+changes arrived between the two commits, among them early grants of locks, so the difference is not one change's own gain.
+
+| | `70d98077`, 25,000/s | `70d98077`, 60,000/s | `8e0caa9b`, 60,000/s | No `--mixed`, `70d98077`, 60,000/s |
+|---|---|---|---|---|
+| Scans | 27 | 38; 148; 602 | 153; 39; 53 | 29 |
+| Counters | 27 | 41; 344; 729 | 151; 38; 51 | 29 |
+| Serializable reroutes | 73 | 126; 1,163; 852 | 191; 122; 153 | 30 |
+| Locked reroutes | 96 | 133; 2,753; 1,679 | 295; 114; 136 | |
+| Backlogs | 115 | 942; 5,505; 4,653 | 291; 155; 189 | |
+| Linearizable reads | 25 | 29; 39; 84 | 152; 35; 49 | 28 |
+| Rows replayed | 2,468 | 11,786; 47,026; 44,224 | 5,694; 5,273; 5,544 | |
+| Steal time, ms a second | 12 | 69; 48; 104 | 1,540; 1,346; 1,434 | 321 |
+
+I had expected the one replay thread to be the limit. It is busy 30 to 37% of the time, with 10,000 replays a second, and the protocol thread 55%. The limit was the
+[position of a batch in the lock queues](row-replay.md#the-position-in-the-queues). Since that change the scans' p99 is within 4 ms of the linearizable reads', which take no lock and are
+never replayed, so the host's pauses now set it. The second commit has not run on an undisturbed host. About 1.5% of the writes are parked behind a reroute's lock, which is what remains between 29 and 38 ms.
+
+## Other contention
+
+Single runs of `8e0caa9b`. One row on five nodes, with 3,000 connections in a closed loop and several processors stolen:
+
+| | Commits a second | p99, ms |
+|---|---|---|
+| `hot-row` | 128,597 | 37 |
+| The same with an empty `BEFORE` trigger | 113,356 | 40 |
+| `trailer-sort --trailers 1`, replayed blocks | 41,281 | 121 |
+
+The rest ran beside `evening-sort` at 25,000 a second on a million parcels and three nodes, whose p99 is about 25 ms alone. The live p99 is the median over the seconds. Each client repeats its statement after 40001.
+
+| Other work | Its result | Live p99, ms | With 0.5.0, on a busy machine |
+|---|---|---|---|
+| 6 uploaders of 100 scans | 28,400 scans a second | 29 | 31 |
+| 3 of 3,000 | 113,500 | 52 | 1,147 to 1,958, at 21,000 |
+| 6 of 5,000 | 61,600 | 79 | 3,097 |
+| 3 of 20,000, which are staged | **None commits** | **225** | 2,441 |
+| `CREATE TEMP TABLE AS` | 0.31 s, and 0.30 alone | 26 | |
+| `INSERT ... SELECT` in a `READ COMMITTED` block | 2.1 s, and 0.9 alone: it runs twice | 25 | |
+| The same in autocommit at `SERIALIZABLE` | 40001 with the hint | 31; the longest wait was 201 | No commit for 1.2 s |
+| `UPDATE` of 10,000 rows | 0.15 s | 26 | |
+| Of 100,000 | **40001 with the hint** | **192**; the longest wait was 328 | 635 in the worst second |
+| Of a million | No commit within its timeout of 8 s | 28; the longest wait was 161 | No commit for 3.9 s |
+
+With Zipf 0.9 on five nodes and four processors stolen, scans had a p99 of 41 ms instead of 4.2 s, and reroutes 1,352 ms: the busiest parcel gets nearly as many as one round trip each permits.
