@@ -57,6 +57,9 @@ the scan's old row at that key for its own write. The comparison now ignores the
 A block that changes the schema validates its earlier reads. A final run's scan has read the version before the recheck, so such a block always got 40001 after a wait.
 `EarlierReads` now keeps those reads apart, and ignores their locked keys.
 
+Two updates of 3,000 rows caused an election. The second one's waiting request made the first lock row by row, and the sequencer examined all of the waiter's keys after each
+release. A reservation now passes the waiters for its own transaction, and the sequencer removes a commit's locks before it examines any waiter.
+
 ## Statements that arrive together
 
 A write without an effect confirms its reads with a barrier. Statements that the node had received before one barrier share it, since their client cannot have

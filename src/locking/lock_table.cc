@@ -75,14 +75,14 @@ void LockTable::remove_lock(LockId id, LockState state) {
   }
 }
 
-void LockTable::release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers) {
-  for (const std::uint64_t number : numbers) {
-    const QueuedLock* lock = queues_.find_lock({client, number});
+void LockTable::remove_locks(std::span<const LockId> ids, LockState state) {
+  for (const LockId id : ids) {
+    const QueuedLock* lock = queues_.find_lock(id);
     if (lock != nullptr && lock->is_granted() && !allows_overtaking(lock->request)) {
-      erase_lock(*lock, LockState::released);
+      erase_lock(*lock, state);
     } else {
       restore_invariants();
-      remove_lock({client, number}, LockState::released);
+      remove_lock(id, state);
     }
   }
   restore_invariants();

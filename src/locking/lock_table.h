@@ -22,7 +22,7 @@ class LockTable {
   // Ends the request, if it exists, with the final `state`.
   void remove_lock(LockId id, LockState state);
   // The same for many requests. A waiter for many of their keys is examined once.
-  void release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers);
+  void remove_locks(std::span<const LockId> ids, LockState state);
   // Lets a waiting request pass all others. Returns false if it does not wait.
   bool prefer_lock(LockId id);
   // For a request that does not enter the table.

@@ -1,6 +1,7 @@
 #include "locking/lock_table.h"
 
 #include <algorithm>
+#include <ctime>
 #include <random>
 
 #include <gtest/gtest.h>
@@ -71,6 +72,33 @@ TEST_F(LockTableTest, RequestPassesOneThatWaitsForItsOwner) {
   acquire_lock(21, "ab");
   EXPECT_EQ(acquire_lock(12, "b"), "12:waiting 12:granted");
   EXPECT_EQ(acquire_lock(13, "a", exclusive, LockKind::advisory, false), "13:granted");
+}
+
+TEST_F(LockTableTest, ReservationPassesOnlyThoseThatWaitForItsOwner) {
+  acquire_lock(11, "a");
+  acquire_lock(21, "ac");
+  EXPECT_EQ(acquire_lock(12, "b", exclusive, LockKind::modification, false), "12:granted");
+  EXPECT_EQ(acquire_lock(31, "c", exclusive, LockKind::modification, false), "31:unavailable");
+}
+
+// The time would be quadratic if the waiter were examined after each removal.
+TEST(LockTableRemovalTest, RemovesManyLocksAheadOfOneWaiter) {
+  constexpr std::uint64_t lock_count = 20'000;
+  LockTable table;
+  LockRequest waiter{{2, 1}, 1, LockKind::modification, exclusive};
+  std::vector<LockId> ids;
+  for (std::uint64_t number = 1; number <= lock_count; ++number) {
+    const std::string key = fmt::format("{:05}", number);
+    waiter.intervals.push_back(KeyInterval::from_keys(key, key));
+    ids.push_back({1, number});
+    table.acquire_lock(
+        {ids.back(), 1, LockKind::modification, exclusive, {waiter.intervals.back()}}, true);
+  }
+  table.acquire_lock(waiter, true);
+  const std::clock_t start_time = std::clock();
+  table.remove_locks(ids, LockState::released);
+  EXPECT_LT(std::clock() - start_time, 10 * CLOCKS_PER_SEC);
+  EXPECT_TRUE(table.get_queues().find_lock(waiter.id)->is_granted());
 }
 
 TEST_F(LockTableTest, ImplicitLockGivesWayInADeadlock) {
