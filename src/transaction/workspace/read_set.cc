@@ -191,12 +191,16 @@ void ReadSet::remove_rows() {
 }
 
 void ReadSet::remove_reads(absl::FunctionRef<bool(const CertifiedRead&)> is_removed) {
-  invalidate_offsets();
-  const std::string reads = std::exchange(reads_, {});
-  for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
+  std::string remaining_reads;
+  for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
     if (const CertifiedRead read = decode_read(decoder); !is_removed(read)) {
-      append_read(reads_, read);
+      append_read(remaining_reads, read);
     }
+  }
+  // Otherwise the positions stay valid, so a statement can still be discarded.
+  if (remaining_reads.size() != reads_.size()) {
+    invalidate_offsets();
+    reads_ = std::move(remaining_reads);
   }
 }
 

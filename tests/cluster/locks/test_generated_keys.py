@@ -91,3 +91,15 @@ def test_schema_change_waits_for_block_with_only_generated_keys(sessions):
     )
     assert try_execute(block, "COMMIT").sqlstate == SUCCESS
     assert change.result().sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize(
+    "change", ["ALTER TABLE orders ADD note text", "CREATE INDEX ON orders (depot)"]
+)
+def test_insert_that_reserves_sequence_values_follows_schema_change(sessions, change):
+    sessions.create_schema(SCHEMA)
+    holder, block = sessions.begin_block(0, change), sessions.begin_block(1)
+    call = sessions.start_blocked_statement(block, NEW_ORDER, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert try_execute(block, "COMMIT").sqlstate == SUCCESS
