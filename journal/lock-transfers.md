@@ -36,6 +36,9 @@ The start of a chain was at first kept with the pending update. A block that wai
 began a new chain, although the sequencer had still preferred it. Sixteen clients of one node then committed 1,892 blocks while
 two of another node committed none. The time now belongs to the request.
 
+A tester found a lost commit. After a rejection, waiting for the real grant advances the snapshot, and the second submission was certified from there.
+Keys without locks, such as generated ones, had been validated only up to the first snapshot, so another node's row with such a key was overwritten. Each submission now follows that validation.
+
 ## Measurements
 
 `compare_blocks.py`: 20 clients, five nodes on the emulated network, the `test` build, two runs of 2 s, alternating with PostgreSQL. The machine's load average was 25 on 32 processors.

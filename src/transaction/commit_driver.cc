@@ -34,12 +34,6 @@ std::optional<StagingOptions> choose_staging(const RunningTransaction& transacti
                         .recent_sequence_number = latest->get_sequence_number()};
 }
 
-// For the action after a submission.
-bool is_rejection(const CommitProtocol::Action& action) {
-  const auto* finish = std::get_if<CommitProtocol::Finish>(&action);
-  return finish == nullptr || finish->outcome.kind == OutcomeKind::conflict;
-}
-
 class CommitDriver {
  public:
   CommitDriver(RunningTransaction& transaction, TransactionLocks& locks,
@@ -59,7 +53,7 @@ class CommitDriver {
     }
   }
 
-  // Returns nullopt if a write-set with pending updates has been rejected.
+  // Returns nullopt if pending updates must be resolved first. Nothing has then been written.
   std::optional<CommitResult> run_protocol() {
     // Those who have waited have changed its rows since.
     if (locks_.get_implicit_locks().has_exceeded_wait_budget()) [[unlikely]] {
@@ -76,7 +70,7 @@ class CommitDriver {
       CommitProtocol::Action action;
       const auto take_action = [&] { action = protocol_.take_action(); };
       protocol_.is_large() ? run_on_reader_thread(take_action) : take_action();
-      if (has_submitted_ && locks_.get_transfers().has_pending_updates() && is_rejection(action)) {
+      if (locks_.get_transfers().has_pending_updates() && !permits_pending_updates(action)) {
         return std::nullopt;
       }
       std::visit([this](auto& alternative) { perform_action(alternative); }, action);
@@ -85,6 +79,14 @@ class CommitDriver {
   }
 
  private:
+  // They get one direct submission. Anything else would compare their rows with a snapshot.
+  [[nodiscard]] bool permits_pending_updates(const CommitProtocol::Action& action) const {
+    const auto* finish = std::get_if<CommitProtocol::Finish>(&action);
+    return finish != nullptr
+               ? finish->outcome.kind != OutcomeKind::conflict
+               : !has_submitted_ && std::holds_alternative<CommitProtocol::SubmitCommit>(action);
+  }
+
   void perform_action(CommitProtocol::SubmitFragments& action) {
     throw_if_interrupted(client_);
     if (!fragments_) {
@@ -243,11 +245,9 @@ class CommitDriver {
 
 CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& locks,
                           const CommitOptions& options) {
-  locks.validate_unlocked_writes();
-  if (locks.get_transfers().has_pending_updates() && choose_staging(transaction)) {
-    locks.get_transfers().resolve_updates();
-  }
   while (true) {
+    // The sequencer certifies only from the current snapshot, which resolve_updates() advances.
+    locks.validate_unlocked_writes();
     if (std::optional<CommitResult> result =
             CommitDriver(transaction, locks, options).run_protocol()) {
       return *std::move(result);
