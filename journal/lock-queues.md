@@ -30,3 +30,9 @@ of `LockService` in milliseconds, in three alternating runs:
 
 None is refused now. The longest step is the release of the 16,000 rows. Ranges that overlap many other ranges still
 take a slot in each segment, and keep their limit.
+
+## A large waiter behind many small locks
+
+Each removal of a blocker examined the waiter from its first key. A block of 5,000 single-row updates, with one bulk update waiting,
+thus stalled the sequencer for 3 to 7 s and caused elections. Removing a commit's locks in one step fixed only the commit, and then the loss of a node; a rollback
+still sent one command per lock. A waiter now remembers the key at which it was blocked, which covers every path, and the removal in one step is gone.

@@ -301,6 +301,19 @@ bool LockQueues::has_independent_blocker(const LockRequest& request) const {
   return false;
 }
 
+bool LockQueues::is_still_blocked(const QueuedLock& lock) const {
+  const LockRequest& request = lock.request;
+  std::size_t& index = lock.blocked_interval_index;
+  for (std::size_t count = 0; count < request.intervals.size(); ++count) {
+    if (is_blocked(make_range(request.intervals[index]), request.get_mode(index),
+                   request.get_owner(), lock.rank)) {
+      return true;
+    }
+    index = (index + 1) % request.intervals.size();
+  }
+  return false;
+}
+
 void LockQueues::visit_blockers(const QueuedLock& lock, bool visits_only_first,
                                 absl::FunctionRef<void(const LockRequest&)> visit) const {
   const LockRequest& request = lock.request;

@@ -32,6 +32,8 @@ struct QueuedLock {
   LockRequest request;
   LockRank rank = back_rank;
   std::uint64_t arrival_index = 0;
+  // Where is_still_blocked() last found a blocker.
+  mutable std::size_t blocked_interval_index = 0;
 
   [[nodiscard]] bool is_granted() const { return rank == granted_rank; }
 };
@@ -64,6 +66,9 @@ class LockQueues {
   [[nodiscard]] bool has_independent_blocker(KeyRange range, LockMode mode, LockId owner,
                                              DependencyCache& cache) const;
   [[nodiscard]] bool has_independent_blocker(const LockRequest& request) const;
+  // The same for a waiting request. It resumes at the interval where the last call stopped, so
+  // the removal of n blockers, one by one, takes time linear in n.
+  [[nodiscard]] bool is_still_blocked(const QueuedLock& lock) const;
   using RequestPredicate = absl::FunctionRef<bool(const LockRequest&)>;
   // A key in `range` that a selected request holds in a mode which conflicts with `mode`.
   [[nodiscard]] std::optional<std::string_view> find_held_key(KeyRange range, LockMode mode,

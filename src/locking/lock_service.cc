@@ -146,7 +146,9 @@ void LockService::remove_locks_of_unavailable_nodes() {
     table_.remove_lock(id, LockState::submitted);
     is_listing_due_ = true;
   }
-  table_.remove_locks(lost_ids, LockState::lost);
+  for (const LockId id : lost_ids) {
+    table_.remove_lock(id, LockState::lost);
+  }
 }
 
 void LockService::execute_command(std::string_view payload, BootId boot,
@@ -226,16 +228,13 @@ void LockService::select_free_candidates(LockAcquisition& acquisition,
 }
 
 void LockService::release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers) {
-  std::vector<LockId> ids;
-  ids.reserve(numbers.size());
   for (const std::uint64_t number : numbers) {
-    ids.push_back({client, number});
-    if (const QueuedLock* lock = table_.get_queues().find_lock(ids.back());
+    if (const QueuedLock* lock = table_.get_queues().find_lock({client, number});
         lock != nullptr && lock->is_granted() && lock->request.is_explicit()) {
       early_grants_.record_release(lock->request);
     }
+    table_.remove_lock({client, number}, LockState::released);
   }
-  table_.remove_locks(ids, LockState::released);
 }
 
 Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_set,

@@ -75,19 +75,6 @@ void LockTable::remove_lock(LockId id, LockState state) {
   }
 }
 
-void LockTable::remove_locks(std::span<const LockId> ids, LockState state) {
-  for (const LockId id : ids) {
-    const QueuedLock* lock = queues_.find_lock(id);
-    if (lock != nullptr && lock->is_granted() && !allows_overtaking(lock->request)) {
-      erase_lock(*lock, state);
-    } else {
-      restore_invariants();
-      remove_lock(id, state);
-    }
-  }
-  restore_invariants();
-}
-
 bool LockTable::prefer_lock(LockId id) {
   const QueuedLock* lock = queues_.find_lock(id);
   if (lock == nullptr || lock->is_granted()) {
@@ -145,7 +132,7 @@ void LockTable::restore_invariants() {
     if (!grant_candidates_.empty()) {
       const QueuedLock* lock =
           queues_.find_lock(grant_candidates_.extract(grant_candidates_.begin()).mapped());
-      if (lock->request.kind == LockKind::probe || !queues_.is_blocked(lock->request, lock->rank)) {
+      if (lock->request.kind == LockKind::probe || !queues_.is_still_blocked(*lock)) {
         grant_lock(*lock);
       }
     } else if (const auto cycle = find_cycle(*owners_to_check_.begin()); !cycle.empty()) {

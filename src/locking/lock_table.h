@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <set>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -21,8 +20,6 @@ class LockTable {
   void acquire_lock(LockRequest request, bool may_wait);
   // Ends the request, if it exists, with the final `state`.
   void remove_lock(LockId id, LockState state);
-  // The same for many requests. A waiter for many of their keys is examined once.
-  void remove_locks(std::span<const LockId> ids, LockState state);
   // Lets a waiting request pass all others. Returns false if it does not wait.
   bool prefer_lock(LockId id);
   // For a request that does not enter the table.

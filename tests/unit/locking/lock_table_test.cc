@@ -81,7 +81,7 @@ TEST_F(LockTableTest, ReservationPassesOnlyThoseThatWaitForItsOwner) {
   EXPECT_EQ(acquire_lock(31, "c", exclusive, LockKind::modification, false), "31:unavailable");
 }
 
-// The time would be quadratic if the waiter were examined after each removal.
+// The time would be quadratic if each removal examined the waiter from its first key.
 TEST(LockTableRemovalTest, RemovesManyLocksAheadOfOneWaiter) {
   constexpr std::uint64_t lock_count = 20'000;
   LockTable table;
@@ -96,7 +96,9 @@ TEST(LockTableRemovalTest, RemovesManyLocksAheadOfOneWaiter) {
   }
   table.acquire_lock(waiter, true);
   const std::clock_t start_time = std::clock();
-  table.remove_locks(ids, LockState::released);
+  for (const LockId id : ids) {
+    table.remove_lock(id, LockState::released);
+  }
   EXPECT_LT(std::clock() - start_time, 10 * CLOCKS_PER_SEC);
   EXPECT_TRUE(table.get_queues().find_lock(waiter.id)->is_granted());
 }
