@@ -67,5 +67,8 @@ second. One run each, side by side on a busy machine, for 15 s after 50 s of war
 At first, eight requests for 120 MB each took a full node with a budget of 1,024 MiB to 1,049. Waiting requests counted as resident in each other's admission, and the
 caches' freed pages had not yet returned to the kernel. With both fixed, six runs peaked at 870 to 1,017 MiB, and seven of the earlier build at 929 to 1,012.
 
+Independent testing (a model) then reached 2,313 MiB with 16 threads and 24 requests for 110 MB, and 2,061 on release 0.5.0: each thread was granted the same free bytes. Our first fix had counted admissions for 300 ms, and only during a loan.
+Now a request's upcoming bytes count against the measurement until its next check. In simultaneous single runs, the peak fell from 1,481 to 930 MiB, and with 8 threads and 60 MB from 1,036 to 917. Fewer of the 24 succeed: 0 instead of 1, and 2 instead of 4.
+
 Whole parcels gain little, as Zipf 0.6 predicts. The default budget now leaves 2 GiB and a sixteenth to the system, if that is less than a quarter.
 By arithmetic, an otherwise idle node's caches then get 71% of 32 GiB and 76% of 64 GiB, but 60% of 16 GiB. That was not run.

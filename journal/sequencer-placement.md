@@ -75,3 +75,8 @@ In a minute with three of five nodes upgraded from 0.5.0, the role returned to c
 A commit of 5 MB never ended while the role moved every 1.6 s. A new sequencer rejects write-sets whose snapshot precedes its epoch, fragments too. A rejected fragment took the sequence number of the latest outcome
 that the commit had *consumed*, which is 64 fragments behind. After a change of the view, the window admits those in about 2 s, so each repetition was too old again. A fragment now gets the latest outcome's number once
 it is admitted. On three emulated nodes such commits took 0.5 to 20.5 s before, the longest until the changes ended, and take 1.5 to 3.7 s now.
+
+## A planted bug that is no longer found
+
+`host_tail_is_ignored` replaced the planted bug that ignores a host's median delay. That delay is still part of the estimate, and the only measure of a host beside release 0.5.0. But `slow-parts` did not find
+the old planted bug within 200 s on a busy machine, presumably because the tail now reveals the same hosts. So no simulation covers that term.

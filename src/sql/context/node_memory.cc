@@ -9,8 +9,6 @@ namespace {
 // Usage is rounded down to this, so an ordinary request never touches the shared counter.
 constexpr std::int64_t charge_step = std::int64_t{64} * 1024;
 constexpr Duration measurement_lifetime = std::chrono::milliseconds(5);
-// An admitted allocation is resident after about this long.
-constexpr Duration allocation_duration = std::chrono::milliseconds(300);
 // For a storage that has stalled.
 constexpr Duration loan_timeout = std::chrono::seconds(10);
 
@@ -32,7 +30,7 @@ bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcomin
   // The margin below the budget covers an eighth of the share, whatever the caches hold.
   const std::int64_t unmeasured_size =
       std::max(request_share_ - cache_loan_->borrowed_size, request_share_ / 8);
-  if (total <= unmeasured_size || !measure_free_memory_ || has_room(upcoming_size)) {
+  if (total <= unmeasured_size || !measure_free_memory_ || has_room()) {
     return true;
   }
   const MonotonicTime deadline = SystemClock().get_monotonic_time() + loan_timeout;
@@ -40,42 +38,37 @@ bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcomin
   cache_loan_->awaited_size += upcoming_size;
   while (!is_admitted && cache_loan_->borrowed_size > 0 &&
          SystemClock().get_monotonic_time() < deadline) {
-    // Otherwise these bytes would count as resident in the admission of other requests.
+    // Otherwise the waiting requests would keep each other out.
     request_byte_count_ -= upcoming_size;
+    upcoming_byte_count_ -= upcoming_size;
     sleep_for(4 * measurement_lifetime);
+    upcoming_byte_count_ += upcoming_size;
     request_byte_count_ += upcoming_size;
-    is_admitted = has_room(upcoming_size);
+    is_admitted = has_room();
   }
   cache_loan_->awaited_size -= upcoming_size;
   return is_admitted || request_byte_count_ <= request_share_ - cache_loan_->borrowed_size;
 }
 
-bool NodeMemory::has_room(std::int64_t upcoming_size) {
+bool NodeMemory::has_room() {
   const std::lock_guard lock(mutex_);
   const std::int64_t total = request_byte_count_;
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
-  if (cache_loan_->borrowed_size > 0) {
-    loan_time_ = current_time;
-  }
-  if (current_time - loan_time_ > loan_timeout ||
-      current_time - admission_time_ > allocation_duration) {
-    admitted_size_ = 0;
-    admission_time_ = current_time;
-  }
   if (total > max_request_byte_count_ || current_time - measurement_time_ > measurement_lifetime) {
-    max_request_byte_count_ = total - upcoming_size - admitted_size_ + measure_free_memory_();
+    max_request_byte_count_ = total - upcoming_byte_count_ + measure_free_memory_();
     measurement_time_ = current_time;
   }
-  const bool is_admitted = total <= max_request_byte_count_;
-  if (is_admitted && upcoming_size > admitted_size_) {
-    admission_time_ = current_time;
-  }
-  admitted_size_ += is_admitted ? upcoming_size : 0;
-  return is_admitted;
+  return total <= max_request_byte_count_;
 }
 
 std::int64_t RequestMemory::get_usage() const {
   return usage_offset_ + get_allocated_size_();
+}
+
+void RequestMemory::set_upcoming_size(std::int64_t byte_count) {
+  if (byte_count != upcoming_size_) {
+    node_memory_.add_upcoming_bytes(byte_count - std::exchange(upcoming_size_, byte_count));
+  }
 }
 
 void RequestMemory::check_usage(std::size_t upcoming_size) {
@@ -91,9 +84,11 @@ void RequestMemory::check_usage(std::size_t upcoming_size) {
   const std::int64_t byte_count =
       (std::max<std::int64_t>(get_usage(), 0) + stack_size + upcoming) / charge_step * charge_step;
   const std::int64_t growth = byte_count - std::exchange(charged_byte_count_, byte_count);
+  set_upcoming_size(upcoming / charge_step * charge_step);
   if (growth < 0) {
     node_memory_.remove_request_bytes(-growth);
-  } else if (growth > 0 && !node_memory_.add_request_bytes(growth, upcoming)) {
+  } else if (growth > 0 && !node_memory_.add_request_bytes(growth, upcoming_size_)) {
+    set_upcoming_size(0);
     throw SqlError(SqlState::out_of_memory, "out of memory")
         .with_detail(fmt::format("The transaction needs {} bytes, which would exceed the node's "
                                  "memory_budget.",
@@ -103,6 +98,7 @@ void RequestMemory::check_usage(std::size_t upcoming_size) {
 
 void RequestMemory::reset_usage() {
   usage_offset_ = -get_allocated_size_();
+  set_upcoming_size(0);
   if (charged_byte_count_ != 0) {
     node_memory_.remove_request_bytes(std::exchange(charged_byte_count_, 0));
   }

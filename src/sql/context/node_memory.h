@@ -25,10 +25,13 @@ class NodeMemory {
              std::shared_ptr<CacheLoan> cache_loan);
 
   // Adds to the bytes that requests hold. Returns false if they now exceed their share, and the
-  // process has no room either once `upcoming_size` of them, which are not yet allocated, are.
-  // Waits while the caches have borrowed that room.
+  // process has no room either once all upcoming bytes are allocated. Waits while the caches have
+  // borrowed that room. The caller has passed `upcoming_size` of these bytes to
+  // add_upcoming_bytes().
   [[nodiscard]] bool add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size);
   void remove_request_bytes(std::int64_t byte_count) { request_byte_count_ -= byte_count; }
+  // `byte_count` is negative once they are allocated, or refused.
+  void add_upcoming_bytes(std::int64_t byte_count) { upcoming_byte_count_ += byte_count; }
   [[nodiscard]] std::int64_t get_request_byte_count() const { return request_byte_count_; }
 
   // Sorts, hash tables and stored rows. They spill as it fills.
@@ -41,7 +44,7 @@ class NodeMemory {
   QueryMemoryPool settings;
 
  private:
-  [[nodiscard]] bool has_room(std::int64_t upcoming_size);
+  [[nodiscard]] bool has_room();
 
   const std::int64_t request_share_;
   const FreeMemoryMeter measure_free_memory_;
@@ -51,11 +54,8 @@ class NodeMemory {
   // The request_byte_count_ at which the process is full, as measured at measurement_time_.
   std::int64_t max_request_byte_count_ = 0;
   MonotonicTime measurement_time_;
-  // During and after a loan, the process is near its budget, so a measurement must not miss the
-  // upcoming bytes that were admitted around admission_time_.
-  std::int64_t admitted_size_ = 0;
-  MonotonicTime admission_time_;
-  MonotonicTime loan_time_;
+  // The part of request_byte_count_ that is not resident yet, and so escapes a measurement.
+  std::atomic<std::int64_t> upcoming_byte_count_ = 0;
 };
 
 // What one connection's current request or transaction has allocated and not freed, as the
@@ -73,17 +73,23 @@ class RequestMemory {
   // Throws 53200 if the usage, with `upcoming_size` more, has grown and the node has no room.
   void check_usage(std::size_t upcoming_size);
   // Call when the connection's fiber ends, because the next one counts from zero.
-  void finish_fiber() { usage_offset_ = get_usage(); }
+  void finish_fiber() {
+    usage_offset_ = get_usage();
+    set_upcoming_size(0);
+  }
   // Call between transactions.
   void reset_usage();
 
  private:
   [[nodiscard]] std::int64_t get_usage() const;
+  void set_upcoming_size(std::int64_t byte_count);
 
   NodeMemory& node_memory_;
   std::int64_t (*get_allocated_size_)();
   std::int64_t usage_offset_ = 0;
   std::int64_t charged_byte_count_ = 0;
+  // That of the last check. The request has allocated those bytes by its next one.
+  std::int64_t upcoming_size_ = 0;
 };
 
 }  // namespace quorate::sql

@@ -1,0 +1,26 @@
+#include "sql/context/node_memory.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t mebibyte = std::size_t{1} << 20U;
+
+TEST(NodeMemoryTest, FreeMemoryIsNotGrantedAgainBeforeItIsAllocated) {
+  NodeMemory node(
+      mebibyte, [] { return std::int64_t{100} * mebibyte; }, std::make_shared<CacheLoan>());
+  const auto get_allocated_size = [] { return std::int64_t{0}; };
+  RequestMemory first(node, get_allocated_size);
+  RequestMemory second(node, get_allocated_size);
+
+  first.check_usage(60 * mebibyte);
+  EXPECT_THROW(second.check_usage(60 * mebibyte), SqlError);
+  second.reset_usage();
+  EXPECT_NO_THROW(second.check_usage(40 * mebibyte));
+  first.reset_usage();
+  EXPECT_NO_THROW(second.check_usage(100 * mebibyte));
+}
+
+}  // namespace
+}  // namespace quorate::sql
