@@ -44,7 +44,7 @@ class SequencerTest : public testing::Test {
       batch.submissions.push_back({kind, SharedBytes(make_read_set(no_expiry))});
       ++next_counter;
     }
-    EXPECT_FALSE(sequencer->accept_batch(NodeId{1}, BootId{1}, std::move(batch)));
+    EXPECT_FALSE(sequencer->accept_batch(group.get_identity().node, BootId{1}, std::move(batch)));
     advance_time(1ms);
   }
   [[nodiscard]] std::string make_read_set(WallTime earliest_expiry) const {
