@@ -120,7 +120,9 @@ class TableRepair {
   // A value that is lost becomes NULL.
   void decode_row(const Snapshot& snapshot, const StoredRow& stored) {
     const auto read_value = [&](std::string_view key, std::string& buffer) -> std::string_view {
-      if (!read_row(snapshot, key, &buffer).is_present()) {
+      // A later value belongs to a lost version of the row.
+      if (const RowVersion version = read_row(snapshot, key, &buffer);
+          !version.is_present() || version.sequence_number > stored.version.sequence_number) {
         buffer.clear();
         append_stored_value(buffer, Value());
       }

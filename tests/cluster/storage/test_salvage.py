@@ -1,6 +1,7 @@
 """`quorate recover --salvage` keeps only current rows, and accounts for all the others."""
 
 import csv
+import hashlib
 import os
 import random
 import re
@@ -147,6 +148,28 @@ def test_whole_file_is_lost(cluster, lose_file):
     assert check_salvaged_rows(cluster, expected_rows, run_salvage(cluster).stdout) == set(
         range(1, 1000)
     )
+
+
+def test_outdated_row_is_not_exported_with_a_later_large_value(cluster):
+    body = "(SELECT string_agg(md5(id || '-{}-' || g), '') FROM generate_series(1, 64) g)".format
+    flush_statements(
+        cluster,
+        "CREATE TABLE padding AS SELECT md5(i::text) FROM generate_series(1, 3000) i;"
+        "CREATE TABLE parcels (id int PRIMARY KEY, digest text, body text);"
+        f"INSERT INTO parcels SELECT id, md5({body(1)}), {body(1)} FROM generate_series(1, 999) id",
+    )
+    path, _ = flush_statements(
+        cluster, f"UPDATE parcels SET digest = md5({body(2)}), body = {body(2)} WHERE id % 10 = 1"
+    )
+    flip_bit(path, 100)
+
+    assert run_salvage(cluster).returncode == 0
+
+    cluster.start_nodes()
+    rows = list(csv.DictReader(find_report_file(cluster, "outdated-rows").open()))
+    assert rows
+    for row in rows:
+        assert not row["body"] or hashlib.md5(row["body"].encode()).hexdigest() == row["digest"]
 
 
 def test_damaged_index_of_expiring_rows_costs_no_row(cluster):
