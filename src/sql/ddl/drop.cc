@@ -14,10 +14,22 @@
 #include "sql/schema_change/existing_rows.h"
 #include "sql/table/partitions.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/table_parts.h"
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
+
+// The cluster version can rise before the commit, so the absence of values is certified.
+bool may_have_external_values(Transaction& transaction, const Relation& table) {
+  if (transaction.get_cluster_version() >= ClusterVersion::v6) {
+    return true;
+  }
+  const KeyInterval rows = get_index_keys(table.get_clustered_index());
+  return transaction
+      .scan({rows.end, get_prefix_end(rows.begin)}, ScanDirection::forward, {ReadIntent::certified})
+      .next();
+}
 
 std::string describe_relation(const Relation& relation) {
   return fmt::format("{} {}", relation.get_kind_name(), relation.name);
@@ -418,7 +430,7 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
     const bool may_be_external =
         dropped.storage.has_irregular_values ||
         (edited.kind == RelationKind::table && get_type_length(dropped.type) == -1 &&
-         ddl_.context.transaction->get_cluster_version() >= ClusterVersion::v6);
+         may_have_external_values(*ddl_.context.transaction, edited));
     dropped = {.type = types::int8,
                .is_dropped = true,
                .storage = {.has_irregular_values = may_be_external}};
