@@ -12,7 +12,7 @@ write buffer, the read-set and the commit driver. A prototype that was hard-code
 |---|---|
 | Fuse Bind, Describe and Execute, without portals and statement retries, on an ordinary transaction. Detach its commit | At most 3 us of 93, by one profile. Not committed |
 | Detach the commits of the general path, so that no fiber or transaction waits | 92.1 us against 89.2. Commit `264ad654` has it, and `fbcc9f5a` removes it |
-| **Run the ordinary operators on a `DirectWorkspace`, and detach its commit** | 8 to 12 us. Kept |
+| **Run the ordinary operators on a `DirectWorkspace`, and detach its commit** | 7 to 12 us. Kept |
 | Separate code for point writes, as in the prototype | Not built: it would repeat `RowWriter`, and miss its later changes |
 
 Wrong guess: the first design assumed that the layers were slow because their data had left the cache during the commit's wait. With
@@ -48,8 +48,14 @@ A unit test compares the results and write-sets of random calls with those of an
 | Three nodes of one loop, 12,000 a second, test build, busy machine | 84.9 (80 to 95) | 73.2 (69 to 85) | 199 | 184 |
 | One node with 6 million parcels and their events in 600 MB, 12,000 a second, test build, busy machine | 111.3 (95 to 126) | 102.4 (95 to 118) | | |
 | Five nodes, 60,000 a second, release build with a stale profile, 1.8 processors stolen | 89.2 (81 to 100) | 81.1 (70 to 93) | 167 | 168 |
+| The same on another machine, 3.3 processors stolen | 96.8 (85 to 101) | 89.3 (76 to 95) | 182 | 171 |
+| 4.1 stolen | 96.6 (82 to 100) | 88.5 (73 to 94) | 165 | 155 |
+| **None stolen** | 82.9 (80 to 88) | **74.2** (71 to 81) | 156 | **148** |
+| Saturated, 2.4 stolen: 152,000 and 148,000 a second | 76.5 (64 to 82) | 67.9 (54 to 73) | 124 | 119 |
+| None stolen: 194,000 and 203,000 | 62.5 (57 to 69) | 55.1 (51 to 59) | 103 | 96 |
+| None stolen: 189,000 and 196,000 | 64.7 (60 to 67) | 56.3 (54 to 58) | 107 | 98 |
 
-All had GnuTLS. A second run of the five nodes stalled under steal, and gave no figure.
+All had GnuTLS, and the five nodes 5 million parcels. One more run of them stalled under steal, and gave no figure. The targets of 100 us at the peak and 70 saturated are missed.
 
 A disk read neither leaves nor repeats the compiled path. The node under the memory limit completed 1.02 compiled requests per commit and abandoned 0.01, with the same reads and prefetches.
 The gain is the same 9 us there, but a smaller share. Two separate runs on five machines with 33 GB did not show it: both took about 140 us per write in the loops.
@@ -69,12 +75,18 @@ The gain is the same 9 us there, but a smaller share. Two separate runs on five 
 | Update | 27.9 | 25.1 | 58 | 169 |
 | sysbench: `oltp_point_select` | 27.1 | 24.5 | 25 | 129 |
 | `oltp_update_index` | 38.7 | 35.8 | 78 | 206 |
+| The same two on another machine | 19.3; 33.7 | 19.5; 31.5 | 20; 65 | 98; 180 |
+| `oltp_update_non_index`, there | 37.6 | 31.3 | 64 | 153 |
+| `oltp_insert`, there | 34.7 | 33.0 | 67 | 178 |
 | Never compiled: insert with a foreign key | 31.4 | 28.5 | 62 | 144 |
 | A function that updates | 32.1 | 38.7 | 83 | 160 |
 | `BEGIN` and `COMMIT` | 19.9 | 22.4 | 26 | 86 |
 | A block of three statements | 91.9 | 94.2 | 156 | 398 |
 
-The last four rows show the noise: up to 20%. So writes gain 3 to 5 us, and no gain of single reads is established. Every case costs less than in PostgreSQL.
+The last four rows show the noise: up to 20%. So writes gain 2 to 6 us, and no gain of single reads is established. Every case costs less than in PostgreSQL.
+
+So does `COPY` with 16 clients, in one run on a busy machine: 150 us against 200 for one row, and 1,900 against 4,500 for 1,000. With one client, one row took 500 to 600 us against 100.
+Each commit then wakes the protocol, log and apply threads and syncs, and the loop's profile is flat.
 
 ## What stands in the way
 
