@@ -78,8 +78,8 @@ std::string format_settings(const DevClusterOptions& options) {
   std::string text;
   for (const auto& [key, value] : values) {
     std::int64_t number = 0;
-    text += fmt::format("{} = {}\n", key,
-                        absl::SimpleAtoi(value, &number) ? value : nlohmann::json(value).dump());
+    const bool is_literal = value == "true" || value == "false" || absl::SimpleAtoi(value, &number);
+    text += fmt::format("{} = {}\n", key, is_literal ? value : nlohmann::json(value).dump());
   }
   return text;
 }

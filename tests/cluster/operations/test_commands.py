@@ -168,6 +168,7 @@ def test_dev_cluster_keeps_its_data_across_down_and_up(tmp_path, is_emulated):
 
     host, reservation = reserve_loopback_address()
     options = ["--nodes", 3, "--host", host, "--base-port", 18600, "--set", "memory_budget=512MiB"]
+    options += ["--set", "shed_clients=false"]
     if not is_emulated:
         with socket.create_server((host, 18650)):
             arguments = ["--directory", tmp_path, "--host", host, "--base-port", 18650]
