@@ -65,15 +65,13 @@ release. A reservation now passes the waiters for its own transaction, and the s
 A write without an effect confirms its reads with a barrier. Statements that the node had received before one barrier share it, since their client cannot have
 acted on a later commit. Deferring all confirmations to the end of a pipeline would have needed results that can be withdrawn. The limit of 100 ms keeps a statement after a sleep current.
 
-## Generated keys
+## Generated keys stay locked
 
-| How to recognize one | Verdict |
-|---|---|
-| The value equals one that `nextval` has returned | Small integers collide, so a client's key 5 would stop being a mutex |
-| The column's expression is the call, and no trigger has replaced the value | Chosen. It misses a key that the client fetches first |
+A build took no lock on keys from `nextval` or `gen_random_uuid`, nor on the keys of a new parent's children, and validated them at the commit. It is on the branch
+`generated-keys`. Independent testing (a model) found two faults, so it was reverted:
 
-Such keys are validated at the commit, like row identifiers. An entry with a NULL in a unique index contains its row's key, and was the last lock that the tests found.
-The first insert into each table still waits for the table's lock. Without that wait, every schema change would give 40001 to the blocks that start within a round trip of it.
+- After another session had committed the same key, the block's next snapshot showed that row's index entries beside its own row. Each new snapshot would have to validate the keys.
+- A key stayed exempt after a rollback of its parent's insert, so an upsert of it got 23505 at the commit.
 
 ## What stayed
 

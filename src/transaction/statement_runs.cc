@@ -15,13 +15,7 @@ namespace {
 void validate_statement_reads(Transaction::State& state, StatementValidation validation) {
   std::string reads;
   state.record_cursor_ranges();
-  state.read_committed->write_reads.visit_recorded_reads([&](const CertifiedRead& read) {
-    // The lock on a parent has kept it in existence since before the snapshot.
-    if (read.kind != ReadKind::existence || state.lacks_grants ||
-        !state.locks.holds_lock(read.key, LockMode::row_share)) {
-      append_read(reads, read);
-    }
-  });
+  state.read_committed->write_reads.append_recorded_reads(reads);
   if (validation != StatementValidation::none && !state.locks.has_statement_barrier()) {
     if (reads.empty() && validation != StatementValidation::always && !state.lacks_grants) {
       return;

@@ -362,11 +362,6 @@ bool Transaction::has_written_key(std::string_view key) const {
   return state_->writes.find(key, state_->writes.get_position()) != nullptr;
 }
 
-bool Transaction::has_inserted_key(std::string_view key) const {
-  return has_written_key(key) && !has_removed_key(key) &&
-         !read_row(*state_->snapshot, key, nullptr).is_present();
-}
-
 bool Transaction::has_removed_key(std::string_view key) const {
   if (is_direct()) {
     const Mutation* write = state_.direct->find_write(key);

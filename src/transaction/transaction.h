@@ -178,8 +178,6 @@ class Transaction {
   [[nodiscard]] bool is_written_by_current_statement(
       std::string_view key, std::optional<WritePosition> end = std::nullopt) const;
   [[nodiscard]] bool has_written_key(std::string_view key) const;
-  // Whether its last write of `key` is a put, and its snapshot lacks the key. Not certified.
-  [[nodiscard]] bool has_inserted_key(std::string_view key) const;
   // Whether its last write of `key` is a removal. Cheap until it has removed any key.
   [[nodiscard]] bool has_removed_key(std::string_view key) const;
 

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "sql/session/error_mapping.h"
-#include "sql/table/row_locks.h"
 #include "sql/types/scoped_assignment.h"
 #include "transaction/locks/transaction_locks.h"
 
@@ -346,16 +345,7 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   if (attempt_->requires_certification() || attempt_->has_writes()) {
     confirm_login(/*is_for_write=*/true);
   }
-  CommitResult result;
-  try {
-    result = attempt_->commit(options);
-  } catch (const ConflictError& conflict) {
-    // An implicit transaction runs again, with other keys.
-    if (is_in_block()) {
-      throw_if_generated_duplicate(conflict.key, environment_.get_context());
-    }
-    throw;
-  }
+  CommitResult result = attempt_->commit(options);
   record_attempt_snapshot();
   record_commit(result.sequence_number);
   if (has_write_statement_) {

@@ -213,40 +213,14 @@ void ModificationPipeline::require_current_row(std::span<const Value> old_row) {
   }
 }
 
-bool ModificationPipeline::prepare_inserted_row(std::span<Value> row) {
-  Row generated_values;
-  for (const ColumnIndex column : generated_columns_) {
-    generated_values.push_back(row[column]);
+bool ModificationPipeline::insert_row(std::span<Value> row) {
+  if (router_ != nullptr) [[unlikely]] {
+    return router_->insert_row(row);
   }
   if (!fire_before_triggers({}, row)) {
     return false;
   }
   prepare_new_row(row);
-  if (writer_.takes_locks()) [[unlikely]] {
-    std::vector<std::vector<ColumnIndex>> columns;
-    for (std::size_t index = 0; index < generated_columns_.size(); ++index) {
-      // A trigger may have replaced the value.
-      if (are_values_identical(row[generated_columns_[index]], generated_values[index])) {
-        columns.push_back({generated_columns_[index]});
-      }
-    }
-    for (const ForeignKey& foreign_key : plan_.outgoing_foreign_keys) {
-      if (!context_.is_replica && is_parent_inserted(foreign_key, row, *context_.transaction)) {
-        columns.push_back(foreign_key.constraint->columns);
-      }
-    }
-    writer_.set_generated_columns(std::move(columns));
-  }
-  return true;
-}
-
-bool ModificationPipeline::insert_row(std::span<Value> row) {
-  if (router_ != nullptr) [[unlikely]] {
-    return router_->insert_row(row);
-  }
-  if (!prepare_inserted_row(row)) {
-    return false;
-  }
   writer_.insert_row(row);
   record_change({}, row);
   return true;
@@ -264,10 +238,11 @@ bool ModificationPipeline::try_insert_row(std::span<Value> row,
   if (router_ != nullptr) [[unlikely]] {
     return router_->try_insert_row(row, arbiters, existing_row);
   }
-  is_row_skipped_ = !prepare_inserted_row(row);
+  is_row_skipped_ = !fire_before_triggers({}, row);
   if (is_row_skipped_) {
     return false;
   }
+  prepare_new_row(row);
   for (const ExclusionCheck& exclusion : plan_.exclusions) {
     if ((arbiters.empty() || std::ranges::count(arbiters, &exclusion.get_index()) != 0) &&
         exclusion.find_conflicting_row(row, {}, context_)) {

@@ -14,7 +14,6 @@
 #include <memory>
 #include <span>
 #include <tuple>
-#include <utility>
 #include <vector>
 
 #include "sql/table/event_queue.h"
@@ -93,12 +92,6 @@ class ModificationPipeline {
   // For a caller that fires no statement triggers, in place of begin_operation().
   void set_updated_columns(const std::vector<ColumnIndex>& columns) { updated_columns_ = columns; }
 
-  // Call it before the first insert if every row has a new value of nextval() or a random UUID in
-  // each of `columns`.
-  void set_generated_columns(std::vector<ColumnIndex> columns) {
-    generated_columns_ = std::move(columns);
-  }
-
   // These return false if a trigger has skipped the change. An update or a delete throws 27000 if a
   // routine has changed the row since it was read.
 
@@ -128,8 +121,6 @@ class ModificationPipeline {
   friend class PartitionRouter;
 
   void prepare_new_row(std::span<Value> row, std::span<const Value> old_row = {});
-  // Stages 1 and 2 of an insert. Returns false if a trigger has skipped the row.
-  [[nodiscard]] bool prepare_inserted_row(std::span<Value> row);
   // An update after its BEFORE triggers.
   void store_update(std::span<const Value> old_row, std::span<Value> new_row);
   [[nodiscard]] bool fire_before_triggers(std::span<const Value> old_row, std::span<Value> new_row);
@@ -150,7 +141,6 @@ class ModificationPipeline {
   std::unique_ptr<PartitionRouter> router_;
   // Empty without triggers or partitions.
   std::vector<ColumnIndex> updated_columns_;
-  std::vector<ColumnIndex> generated_columns_;
   bool is_row_skipped_ = false;
 };
 

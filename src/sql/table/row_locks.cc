@@ -77,12 +77,6 @@ void lock_plan_writes(StatementContext& context) {
   }
 }
 
-void throw_if_generated_duplicate(const std::string& key, StatementContext& context) {
-  if (context.transaction->get_locks().is_generated_key(key)) {
-    throw_if_duplicate(key, context);
-  }
-}
-
 bool read_latest_row(StatementContext& context, const Relation& table, std::string_view key,
                      std::span<Value> row) {
   if (!table.partitioning) {

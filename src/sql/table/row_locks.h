@@ -35,10 +35,6 @@ class PlanLockScope {
 // no effect outside a final run.
 void lock_plan_writes(StatementContext& context);
 
-// Call if a commit has lost on `key`. Throws 23505 if that is a generated key, which has taken no
-// lock and so has not met its duplicate before.
-void throw_if_generated_duplicate(const std::string& key, StatementContext& context);
-
 // Assigns the row `key` of the transaction's snapshot to `row`, which has the slots of a scan of
 // `table` and an earlier version of that row. Returns false if it has been deleted.
 [[nodiscard]] bool read_latest_row(StatementContext& context, const Relation& table,

@@ -133,7 +133,6 @@ void RowWriter::insert_row(std::span<Value> row, std::optional<WallTime> kept_de
     require_unused_row_key(row);
   }
   write_new_row(row, {}, false, kept_deadline);
-  report_generated_keys(row, {});
 }
 
 bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
@@ -150,7 +149,6 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
       require_unused_row_key(row);
     }
     write_new_row(row, {}, false);
-    report_generated_keys(row, arbiters);
     return true;
   }
   if (const std::string* key = find_conflict(row, arbiters, existing_row)) {
@@ -161,7 +159,6 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
     require_unused_row_key(row);
   }
   write_new_row(row, arbiters, arbiters.empty());
-  report_generated_keys(row, arbiters);
   return true;
 }
 
@@ -185,8 +182,7 @@ bool RowWriter::lock_conflict(std::span<const Value> row, std::span<const Index*
     if (has_conflict) {
       encode_row_key(keys.emplace_back(), *plan_->table, existing_row);
     } else {
-      keys = list_unique_keys(
-          row, [&](const Index& index) { return !has_generated_key(index, arbiters); });
+      keys = list_unique_keys(row);
     }
     if (std::ranges::all_of(keys, [&](const auto& key) { return locks.holds_lock(key, mode); })) {
       return has_conflict;
@@ -198,37 +194,13 @@ bool RowWriter::lock_conflict(std::span<const Value> row, std::span<const Index*
   }
 }
 
-bool RowWriter::has_generated_key(const Index& index,
-                                  std::span<const Index* const> arbiters) const {
-  const auto is_key = [&index](ColumnIndex column) {
-    return std::ranges::count(index.keys, std::optional(column), &IndexKey::column) > 0;
-  };
-  // The steps of an online build write the entries of other rows.
-  return index.is_ready && std::ranges::count(arbiters, &index) == 0 &&
-         std::ranges::any_of(generated_columns_, [&](const std::vector<ColumnIndex>& columns) {
-           return std::ranges::all_of(columns, is_key);
-         });
-}
-
-void RowWriter::report_generated_keys(std::span<const Value> row,
-                                      std::span<const Index* const> arbiters) {
-  if (dependencies_ == nullptr || generated_columns_.empty()) [[likely]] {
-    return;
-  }
-  for (const std::string& key : list_unique_keys(
-           row, [&](const Index& index) { return has_generated_key(index, arbiters); })) {
-    dependencies_->add_generated_key(key);
-  }
-}
-
-std::vector<std::string> RowWriter::list_unique_keys(
-    std::span<const Value> row, absl::FunctionRef<bool(const Index&)> is_selected) {
+std::vector<std::string> RowWriter::list_unique_keys(std::span<const Value> row) {
   std::vector<std::string> keys;
-  if (!plan_->row_id_column && is_selected(plan_->table->get_clustered_index())) {
+  if (!plan_->row_id_column) {
     keys.push_back(row_key_);
   }
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
-    if (index.get_index().is_unique && is_selected(index.get_index()) &&
+    if (index.get_index().is_unique &&
         index.encode_key(entry_key_, row, {}, *context_->evaluation) == EntryKind::unique) {
       keys.push_back(entry_key_);
     }
@@ -568,11 +540,6 @@ void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const 
       if (!context_->transaction->get_locks().wait_for_key_removal(entry_key_)) {
         throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
       }
-    }
-    // An entry with a NULL contains its row's key.
-    if (dependencies_ != nullptr && kind != EntryKind::unique && index.get_index().is_unique &&
-        index.get_index().is_ready) {
-      dependencies_->add_generated_key(entry_key_);
     }
     context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);
   });

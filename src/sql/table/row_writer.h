@@ -6,10 +6,6 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <utility>
-#include <vector>
-
-#include <absl/functional/function_ref.h>
 
 #include "sql/catalog/descriptors.h"
 #include "sql/context/statement_context.h"
@@ -46,13 +42,6 @@ class RowWriter {
   // Both must outlive the writer's use.
   RowWriter(const WritePlan& plan, StatementContext& context);
 
-  [[nodiscard]] bool takes_locks() const { return dependencies_ != nullptr; }
-  // The next inserted rows have values in `columns` that no other transaction has: a sequence's,
-  // random ones, or the key of a parent that this transaction has inserted. At READ COMMITTED, the
-  // unique keys that contain all columns of one element then take no lock.
-  void set_generated_columns(std::vector<std::vector<ColumnIndex>> columns) {
-    generated_columns_ = std::move(columns);
-  }
   // Assigns the row identifier, if the table has one. A copy of a stored row passes its deadline.
   void insert_row(std::span<Value> row, std::optional<WallTime> kept_deadline = {});
   // If `row` conflicts in one of the unique `arbiters` (empty: in any unique index), returns false
@@ -89,12 +78,7 @@ class RowWriter {
   [[nodiscard]] bool lock_conflict(std::span<const Value> row,
                                    std::span<const Index* const> arbiters,
                                    std::span<Value> existing_row);
-  [[nodiscard]] std::vector<std::string> list_unique_keys(
-      std::span<const Value> row, absl::FunctionRef<bool(const Index&)> is_selected);
-  // `arbiters` are those that ON CONFLICT names, whose keys it expects to collide.
-  [[nodiscard]] bool has_generated_key(const Index& index,
-                                       std::span<const Index* const> arbiters) const;
-  void report_generated_keys(std::span<const Value> row, std::span<const Index* const> arbiters);
+  [[nodiscard]] std::vector<std::string> list_unique_keys(std::span<const Value> row);
   void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
                      bool are_all_indexes_checked, std::optional<WallTime> kept_deadline = {});
   void record_rekeyed_row();
@@ -123,7 +107,6 @@ class RowWriter {
   StatementContext* context_;
   // Null unless the level is READ COMMITTED.
   WriteDependencies* dependencies_;
-  std::vector<std::vector<ColumnIndex>> generated_columns_;
   KeyChange key_change_ = KeyChange::none;
   bool has_described_table_ = false;
   bool has_recorded_move_ = false;

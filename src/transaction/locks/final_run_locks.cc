@@ -203,7 +203,7 @@ std::optional<std::string> TransactionLocks::lock_plan_writes() {
     acquire_write_locks(std::move(request));
   } else if (dependencies.add_table_keys(request); !request.intervals.empty()) {
     // A round trip for the table alone would prolong the block's row locks.
-    if (!dependencies.requires_table_grant() && (get_request_count() > 0 || has_reserved_locks())) {
+    if (get_request_count() > 0 || has_reserved_locks()) {
       announce_table_keys(request);
     } else {
       std::ignore = acquire_keys({std::move(request)});

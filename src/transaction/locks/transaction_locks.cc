@@ -306,7 +306,7 @@ WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation vali
   LockAcquisition acquisition;
   LockRequest& request = acquisition.request;
   WriteDependencies::Statement statement = dependencies.take_statement(request);
-  const bool locks_only_tables = request.intervals.empty() && !dependencies.requires_table_grant();
+  const bool locks_only_tables = request.intervals.empty();
   dependencies.add_table_keys(request);
   dependencies.clear_table_keys();
   // The commit need not wait for rows that the statement locks.

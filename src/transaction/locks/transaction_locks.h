@@ -114,9 +114,6 @@ class TransactionLocks {
                ? &get_write_dependencies()
                : nullptr;
   }
-  [[nodiscard]] bool is_generated_key(std::string_view key) const {
-    return write_dependencies_ && write_dependencies_->is_generated_key(key);
-  }
   // Enclose the BEFORE triggers of an existing row, whose lock is due before any that they take.
   void begin_row_change(std::string key, LockMode mode) {
     changing_rows_.emplace_back(std::move(key), mode);

@@ -83,13 +83,6 @@ auto WriteDependencies::find_index(std::string_view key) const -> const IndexMap
   return key.starts_with(index.first) ? index : *indexes_.begin();
 }
 
-void WriteDependencies::add_generated_key(std::string_view key) {
-  scopes_.back().requires_table_grant = true;
-  if (generated_key_hashes_.insert(std::hash<std::string_view>()(key)).second) {
-    memory_size_ += 2 * sizeof(std::size_t);
-  }
-}
-
 void WriteDependencies::add_reference(std::string_view prefix, std::string_view key) {
   declare_index(prefix, IndexLocking::all_keys);
   if (transaction_.writes.find(key, transaction_.writes.get_position()) == nullptr) {
@@ -171,10 +164,8 @@ void WriteDependencies::require_write_locks(std::span<Statement* const> statemen
   std::size_t key_size = 0;
   for (const Statement* statement : statements) {
     visit_writes(*statement, [&](const BufferedWrite& write, IndexLocking) {
-      if (!is_generated_key(write.mutation.key)) {
-        ++key_count;
-        key_size += write.mutation.key.size() + sizeof(std::uint32_t);
-      }
+      ++key_count;
+      key_size += write.mutation.key.size() + sizeof(std::uint32_t);
     });
   }
   // Ranges around new keys would block the writers of all rows between them.
@@ -189,8 +180,7 @@ void WriteDependencies::require_write_locks(std::span<Statement* const> statemen
       if (write.previous_version == nullptr && !statement->is_pending) {
         statement->written_versions.add_version(version);
       }
-      if (!version.is_present() &&
-          (!locks_new_keys || locking == IndexLocking::existing_keys || is_generated_key(key))) {
+      if (!version.is_present() && (!locks_new_keys || locking == IndexLocking::existing_keys)) {
         (locks_new_keys ? statement->has_generated_keys : statement->has_unlocked_keys) = true;
         return;
       }

@@ -13,7 +13,6 @@
 #include <utility>
 #include <vector>
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "transaction/locks/held_locks.h"
@@ -53,13 +52,6 @@ class WriteDependencies {
 
   // The keys of an index that is not declared are all locked.
   void declare_index(std::string_view prefix, IndexLocking locking);
-  // No other transaction should ask for the new `key`, so it takes no lock. The commit validates
-  // it.
-  void add_generated_key(std::string_view key);
-  [[nodiscard]] bool is_generated_key(std::string_view key) const {
-    return !generated_key_hashes_.empty() &&
-           generated_key_hashes_.contains(std::hash<std::string_view>()(key));
-  }
   // The statement relies on the existence of `key`, whose index has `prefix`. A final run must
   // read it again once has_required_locks() is false.
   void add_reference(std::string_view prefix, std::string_view key);
@@ -127,13 +119,7 @@ class WriteDependencies {
   [[nodiscard]] Statement take_statement(LockRequest& request);
   // Appends the keys of require_table_lock() that the transaction does not hold.
   void add_table_keys(LockRequest& request) const;
-  // Whether those keys need their grant although no other key does, because the statement has
-  // called add_generated_key().
-  [[nodiscard]] bool requires_table_grant() const { return scopes_.back().requires_table_grant; }
-  void clear_table_keys() {
-    scopes_.back().table_keys.clear();
-    scopes_.back().requires_table_grant = false;
-  }
+  void clear_table_keys() { scopes_.back().table_keys.clear(); }
   // Assigns the keys that need a lock to `request`. Returns false if it has widened them.
   [[nodiscard]] bool make_request(LockRequest& request);
   // Requests those of `keys` that the transaction does not hold, widened beyond the limits.
@@ -190,7 +176,6 @@ class WriteDependencies {
   struct Scope {
     LockGroups required_locks;
     std::set<std::string> table_keys;
-    bool requires_table_grant = false;
     // Its pending elements of statements_ have at least this index.
     std::size_t statement_index = 0;
   };
@@ -220,7 +205,6 @@ class WriteDependencies {
   // By prefix. The empty one stands for those that are not declared.
   IndexMap indexes_{{"", IndexLocking::all_keys}};
   std::deque<Statement> statements_;
-  absl::flat_hash_set<std::size_t> generated_key_hashes_;
   std::size_t memory_size_ = 0;
   std::size_t widened_request_count_ = 0;
 

@@ -233,6 +233,26 @@ def test_locked_row_is_skipped_after_own_write_of_later_version(sessions):
     assert fetch_value(waiter, "SELECT n FROM parcels WHERE id = 2") == 50
 
 
+@pytest.mark.parametrize(
+    "change", ["ALTER TABLE orders ADD note text", "CREATE INDEX ON orders (n)"]
+)
+def test_insert_that_reserves_sequence_values_follows_schema_change(sessions, change):
+    sessions.create_schema("CREATE TABLE orders (id serial PRIMARY KEY, n int)")
+    holder, block = sessions.begin_block(0, change), sessions.begin_block(1)
+    call = sessions.start_blocked_statement(block, "INSERT INTO orders (n) VALUES (1)", holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert try_execute(block, "COMMIT").sqlstate == SUCCESS
+
+
+def test_schema_change_waits_for_write_without_rows(sessions):
+    sessions.create_schema(SCHEMA)
+    block = sessions.begin_block(0, "UPDATE slots SET hours = NULL WHERE false")
+    call = sessions.start_blocked_statement(sessions.open_connection(1), "DROP TABLE slots", block)
+    assert try_execute(block, "COMMIT").sqlstate == SUCCESS
+    assert call.result().sqlstate == SUCCESS
+
+
 def test_copy_reports_deleted_parent(sessions):
     sessions.create_schema(SCHEMA)
     holder = sessions.begin_block(0, "DELETE FROM depots WHERE id = 3")

@@ -159,18 +159,19 @@ def test_successor_repeats_its_update_after_a_rejected_predecessor(start_cluster
     assert cluster.get_metric(LAGGING_NODE, TRANSFER_COUNT) > 0
 
 
-def test_rejected_successor_overwrites_no_row_with_its_generated_key(start_cluster):
+def test_rejected_successor_overwrites_no_row_with_its_unlocked_key(start_cluster):
     """The successor's node applies the rival's row only after the first submission."""
     cluster = start_cluster(emulate_network=True)
-    rival = cluster.execute_setup(SCHEMA, "CREATE TABLE orders (id serial PRIMARY KEY, owner text)")
+    rival = cluster.execute_setup(SCHEMA, "CREATE TABLE orders (id int PRIMARY KEY, owner text)")
     delay_lagging_node(cluster)
     commit, outcome, _ = run_pair(
         cluster,
         INCREMENT.format(1),
-        f"INSERT INTO orders (owner) VALUES ('successor'); {INCREMENT.format(1)}; COMMIT",
+        # A statement locks none of that many new keys.
+        f"INSERT INTO orders SELECT generate_series(1, 17000); {INCREMENT.format(1)}; COMMIT",
         lambda: rival.execute("INSERT INTO orders VALUES (1, 'rival')"),
     )
-    assert (commit.sqlstate, outcome.sqlstate) == (SUCCESS, "23505")
+    assert (commit.sqlstate, outcome.sqlstate) == (SUCCESS, "40001")
     assert cluster.try_execute(LAGGING_NODE, "TABLE orders").rows == [(1, "rival")]
 
 

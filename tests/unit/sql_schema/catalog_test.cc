@@ -63,7 +63,9 @@ std::vector<DependencyCase> list_dependency_cases() {
        "INSERT INTO t VALUES (nextval('q'))", "REVOKE u FROM staff"},
       {"AbsentName", "", "INSERT INTO t VALUES (to_regclass('later'))", "CREATE TABLE later ()"},
       {"SystemTable", "", "INSERT INTO t SELECT count(*) FROM pg_class", "CREATE TABLE later ()"},
-      {"TableWithoutScan", "", "UPDATE t SET v = 'y' WHERE false", "DROP TABLE t CASCADE"},
+      // The DROP would wait for the lock on a write's target, so t is its source.
+      {"TableWithoutScan", "GRANT ALL ON other TO app",
+       "INSERT INTO other VALUES ((SELECT v FROM t WHERE false))", "DROP TABLE t CASCADE"},
       {"UnrelatedObjects", early_schema, "INSERT INTO t SELECT 'x'::e FROM a.w",
        "CREATE TABLE later (v text PRIMARY KEY); CREATE TABLE app.u (); CREATE TABLE a.t ();"
        "TRUNCATE other; DROP TABLE other; CREATE SCHEMA b; CREATE TYPE f AS ENUM ();"
