@@ -16,12 +16,13 @@ constexpr Duration max_turn_duration = std::chrono::milliseconds(10);
 // A block with more locked keys looks for no successor.
 constexpr std::size_t max_searched_key_count = 64;
 
-// Has the schema of `base`, and one row. Throws std::runtime_error if another row is read, which
-// could be older than that one.
+// Has the schema of `base`, and one row. Other keys, such as those of that row's large values, come
+// from `source`, the snapshot of the row. Without one, reading them throws std::runtime_error.
 class SingleRowSnapshot final : public Snapshot {
  public:
-  SingleRowSnapshot(const Snapshot& base, std::string_view key, std::string_view value)
-      : base_(base), key_(key), value_(value) {}
+  SingleRowSnapshot(const Snapshot& base, std::string_view key, std::string_view value,
+                    const Snapshot* source)
+      : base_(base), key_(key), value_(value), source_(source) {}
 
   [[nodiscard]] SequenceNumber get_sequence_number() const override {
     return base_.get_sequence_number();
@@ -36,8 +37,7 @@ class SingleRowSnapshot final : public Snapshot {
   [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
                                                std::string* value) const override {
     if (key != key_) {
-      require_schema_key(key);
-      return base_.get(key, value);
+      return select_snapshot(key).get(key, value);
     }
     if (value != nullptr) {
       value->assign(value_);
@@ -46,23 +46,27 @@ class SingleRowSnapshot final : public Snapshot {
   }
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
-    require_schema_key(range.begin);
-    return base_.scan(range, direction);
+    return select_snapshot(range.begin).scan(range, direction);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
     return base_.estimate_size(range);
   }
 
  private:
-  static void require_schema_key(std::string_view key) {
-    if (is_row_key(key)) {
-      throw std::runtime_error("a pending update cannot read another row than its own");
+  [[nodiscard]] const Snapshot& select_snapshot(std::string_view key) const {
+    if (!is_row_key(key)) {
+      return base_;
     }
+    if (source_ == nullptr) {
+      throw std::runtime_error("a pending update cannot read another key than its row's");
+    }
+    return *source_;
   }
 
   const Snapshot& base_;
   std::string_view key_;
   std::string_view value_;
+  const Snapshot* source_;
 };
 
 bool is_lasting_put(const Mutation& mutation) {
@@ -71,10 +75,12 @@ bool is_lasting_put(const Mutation& mutation) {
 
 }  // namespace
 
-bool LockTransfers::try_repeat_update(const PendingUpdate& update, std::string_view old_value) {
-  Transaction replay(transaction_.services,
-                     std::make_shared<SingleRowSnapshot>(*update.snapshot, update.key, old_value),
-                     {.is_replay = true});
+bool LockTransfers::try_repeat_update(const PendingUpdate& update, std::string_view old_value,
+                                      const Snapshot* source) {
+  Transaction replay(
+      transaction_.services,
+      std::make_shared<SingleRowSnapshot>(*update.snapshot, update.key, old_value, source),
+      {.is_replay = true});
   if (!update.rerun(replay)) {
     return false;
   }
@@ -93,7 +99,7 @@ bool LockTransfers::try_accept_offer(std::uint64_t request_number, std::string_v
                                      TransferOffer offer, StatementRerun rerun) {
   PendingUpdate update{request_number, std::string(key), std::move(offer), transaction_.snapshot,
                        std::move(rerun)};
-  if (!update.rerun || !try_repeat_update(update, update.offer.value)) {
+  if (!update.rerun || !try_repeat_update(update, update.offer.value, nullptr)) {
     return false;
   }
   ++transaction_.services.counters.lock_transfer_count;
@@ -118,7 +124,7 @@ void LockTransfers::resolve_updates() {
     std::string value;
     const RowVersion version = read_row(*latest, update.key, &value);
     if (!version.is_present() || version.expiry != no_expiry ||
-        (value != update.offer.value && !try_repeat_update(update, value))) {
+        (value != update.offer.value && !try_repeat_update(update, value, latest.get()))) {
       throw ConflictError(update.key, version.sequence_number,
                           update.snapshot->get_sequence_number());
     }

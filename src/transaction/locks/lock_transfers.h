@@ -74,8 +74,10 @@ class LockTransfers {
     TransferOffer offer;
   };
 
-  // Replaces the written value by the result of `update` on a row with `old_value`.
-  [[nodiscard]] bool try_repeat_update(const PendingUpdate& update, std::string_view old_value);
+  // Replaces the written value by the result of `update` on a row with `old_value`. `source` is the
+  // snapshot that has that row, or null for an offer.
+  [[nodiscard]] bool try_repeat_update(const PendingUpdate& update, std::string_view old_value,
+                                       const Snapshot* source);
   void reserve_successor(const std::string& key, const LockTicket& ticket);
 
   RunningTransaction& transaction_;

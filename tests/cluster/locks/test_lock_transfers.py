@@ -131,6 +131,7 @@ def test_successor_gets_the_results_of_a_waiting_update(start_cluster):
     assert results == CASES
 
 
+# The predecessor also shortens a large note, which every update reads for the CHECK.
 # By name: the successor's statements, their rows, the result of its COMMIT, and the final value.
 REJECTION_CASES = {
     "commit": (f"{INCREMENT}; COMMIT", [], SUCCESS, 2),
@@ -144,12 +145,17 @@ def test_successor_repeats_its_update_after_a_rejected_predecessor(start_cluster
     cluster = start_cluster(emulate_network=True)
     function = """CREATE OR REPLACE FUNCTION get_step() RETURNS int LANGUAGE plpgsql
                   AS 'BEGIN RETURN 10; END'"""
-    writer = cluster.execute_setup(SCHEMA, function)
+    writer = cluster.execute_setup(
+        SCHEMA,
+        function,
+        "ALTER TABLE docks ADD CHECK (note <> '')",
+        f"UPDATE docks SET note = {LONG_NOTE} WHERE id <= {len(REJECTION_CASES)}",
+    )
     delay_lagging_node(cluster)
     for dock_id, (statements, rows, sqlstate, value) in enumerate(REJECTION_CASES.values(), 1):
         commit, outcome, last_commit = run_pair(
             cluster,
-            f"UPDATE docks SET n = n + get_step() WHERE id = {dock_id}",
+            f"UPDATE docks SET n = n + get_step(), note = 'short' WHERE id = {dock_id}",
             statements.format(dock_id),
             lambda: writer.execute(function),
         )
