@@ -39,6 +39,9 @@ two of another node committed none. The time now belongs to the request.
 A tester found a lost commit. After a rejection, waiting for the real grant advances the snapshot, and the second submission was certified from there.
 Keys without locks, such as generated ones, had been validated only up to the first snapshot, so another node's row with such a key was overwritten. Each submission now follows that validation.
 
+Testers found three more. A pending lock is still `waiting`, and the check for lost locks reported that as 55P03 whenever any lock of the node had expired.
+The repeated update could not read its row's large values. And a new sequencer did not know the successors of a rejected commit, which gave 40P01; each release now names them.
+
 ## Measurements
 
 `compare_blocks.py`: 20 clients, five nodes on the emulated network, the `test` build, two runs of 2 s, alternating with PostgreSQL. The machine's load average was 25 on 32 processors.

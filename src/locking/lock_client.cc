@@ -57,7 +57,12 @@ void LockClient::submit_release(OwnerNumbers releases) {
     return;
   }
   const auto numbers = std::views::keys(releases);
-  const LockRelease command{client_id_, {numbers.begin(), numbers.end()}};
+  LockRelease command{client_id_, {numbers.begin(), numbers.end()}};
+  {
+    const std::scoped_lock lock(mutex_);
+    erase_decided_successors();
+    command.successor_numbers.assign(successor_numbers_.begin(), successor_numbers_.end());
+  }
   submit_command(command, [this, releases = std::move(releases)](bool is_applied) {
     const std::scoped_lock lock(mutex_);
     for (const auto& [number, owner_number] : releases) {
@@ -103,7 +108,8 @@ std::uint64_t LockClient::reserve_successor(std::string_view key, MonotonicTime 
       {{.intervals = {KeyInterval::from_keys(key, key)}}}, /*visits_only_first=*/false,
       [&](const LockRequest& request) {
         if (OwnRequest* own = find_own_waiter(request);
-            own != nullptr && own->acquisition.transfer_key == key && !own->is_successor &&
+            own != nullptr && own->acquisition.transfer_key == key &&
+            !successor_numbers_.contains(request.id.number) &&
             (successor == nullptr || own->ticket->number < successor->ticket->number)) {
           successor = own;
         }
@@ -124,9 +130,17 @@ std::uint64_t LockClient::reserve_successor(std::string_view key, MonotonicTime 
   if (has_rival) {
     return 0;
   }
-  successor->is_successor = true;
+  erase_decided_successors();
+  successor_numbers_.insert(successor->ticket->number);
   successor->ticket->turn_start_time = turn_start_time;
   return successor->ticket->number;
+}
+
+void LockClient::erase_decided_successors() {
+  std::erase_if(successor_numbers_, [this](std::uint64_t number) {
+    const auto own = requests_.find(number);
+    return own == requests_.end() || own->second.ticket->state >= LockState::granted;
+  });
 }
 
 void LockClient::offer_transfer(std::uint64_t number, TransferOffer offer) {

@@ -141,8 +141,6 @@ class LockClient {
     StateCallback callback;
     // A complete report has followed its entry into the table.
     bool is_relisted = false;
-    // reserve_successor() has returned it.
-    bool is_successor = false;
   };
   // The owner_number of each request, by the request's number.
   using OwnerNumbers = std::map<std::uint64_t, std::uint64_t>;
@@ -155,6 +153,7 @@ class LockClient {
   // These require mutex_.
   // Returns false if this node does not want the event's request, or no longer.
   bool handle_own_event(const LockEvent& event);
+  void erase_decided_successors();
   void update_copy(const LockEvent& event);
   void set_state(std::uint64_t number, LockState state);
   // Ends the request as `lost`, although the sequencer's table may still contain it.
@@ -172,6 +171,8 @@ class LockClient {
   // Requests that were abandoned, or whose release has failed, until a release is applied. Their
   // release precedes each new request of their owner, which could otherwise deadlock through them.
   OwnerNumbers due_releases_;
+  // The results of reserve_successor(). Some may have been decided since.
+  std::set<std::uint64_t> successor_numbers_;
   // A request without a boot is one of this node's, and no report has listed it yet.
   LockQueues table_copy_;
   bool is_copy_complete_ = false;

@@ -48,8 +48,14 @@ struct LockAcquisition {
 struct LockRelease {
   std::uint64_t client = 0;
   std::vector<std::uint64_t> numbers;
+  // From cluster version 6: the client's undecided successors, which precede other waiters. A new
+  // sequencer does not know them, and their predecessors may end without another commit.
+  std::vector<std::uint64_t> successor_numbers;
 
-  void serialize(auto& archive) { archive(client, numbers); }
+  void serialize(auto& archive) {
+    archive(client, numbers);
+    serialize_trailing_tagged_fields(archive, tag_field<1>(successor_numbers));
+  }
 };
 
 // Asks for a complete report.

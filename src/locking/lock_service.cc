@@ -160,6 +160,9 @@ void LockService::execute_command(std::string_view payload, BootId boot,
   if (auto* acquisition = std::get_if<LockAcquisition>(&command)) {
     acquire_lock(std::move(*acquisition), boot, conflict_index);
   } else if (const auto* release = std::get_if<LockRelease>(&command)) {
+    for (const std::uint64_t number : release->successor_numbers) {
+      table_.prefer_lock({release->client, number});
+    }
     release_locks(release->client, release->numbers);
   } else {
     is_listing_due_ = true;

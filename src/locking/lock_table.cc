@@ -80,7 +80,9 @@ bool LockTable::prefer_lock(LockId id) {
   if (lock == nullptr || lock->is_granted()) {
     return false;
   }
-  preferred_ids_.insert(id);
+  if (!preferred_ids_.insert(id).second) {
+    return true;
+  }
   queues_.set_rank(*lock, front_rank);
   add_grant_candidate(*lock);
   owners_to_check_.insert(lock->request.get_owner());

@@ -53,8 +53,10 @@ void TransactionLocks::visit_required_locks(absl::FunctionRef<void(LockHandle&)>
 void TransactionLocks::throw_if_lock_lost() {
   const std::uint64_t loss_count = transaction_.services.lock_client.get_loss_count();
   if (loss_count != checked_loss_count_) {
-    visit_required_locks(
-        [](const LockHandle& handle) { throw_if_lock_failed(handle.get_ticket().state); });
+    // A transferred lock may still be waiting.
+    visit_required_locks([](const LockHandle& handle) {
+      throw_if_lock_failed(std::max(handle.get_ticket().state.load(), LockState::granted));
+    });
     checked_loss_count_ = loss_count;
   }
 }

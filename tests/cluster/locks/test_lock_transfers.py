@@ -3,6 +3,7 @@
 import collections
 import random
 import signal
+import time
 
 import pytest
 from cluster import wait_until
@@ -179,6 +180,36 @@ def test_rejected_successor_overwrites_no_row_with_its_unlocked_key(start_cluste
     )
     assert (commit.sqlstate, outcome.sqlstate) == (SUCCESS, "40001")
     assert cluster.try_execute(LAGGING_NODE, "TABLE orders").rows == [(1, "rival")]
+
+
+def test_successor_ignores_the_loss_of_another_lock(start_cluster):
+    """Blocks of the same node outlast the implicit locks of their retries, on another row."""
+    cluster = start_cluster(emulate_network=True)
+    cluster.execute_setup(SCHEMA)
+    cluster.set_network("--site", "west", "--round-trip-ms", "60")
+
+    def run_slow_retry(connection):
+        dock_id = 2 + connection.info.backend_pid % 98
+        for attempt_index in range(3):
+            connection.execute(f"BEGIN; SELECT n FROM docks WHERE id = {dock_id}")
+            if attempt_index < 2:
+                cluster.try_execute(0, INCREMENT.format(dock_id))
+            else:
+                time.sleep(0.8)
+            try_execute(connection, f"{INCREMENT.format(dock_id)}; COMMIT")
+            connection.rollback()
+
+    def run_increment(connection):
+        outcome = try_execute(connection, f"{BEGIN}; {INCREMENT.format(1)}")
+        time.sleep(0.02)
+        return try_execute(connection, "COMMIT").sqlstate if outcome.sqlstate == SUCCESS else None
+
+    with (
+        cluster.run_loops(run_slow_retry, [LAGGING_NODE] * 12) as retries,
+        cluster.run_loops(run_increment, [LAGGING_NODE] * 4) as sqlstates,
+    ):
+        wait_until(lambda: len(retries) >= 48, "48 retries outlast their locks")
+    assert set(sqlstates) == {SUCCESS}
 
 
 @pytest.mark.parametrize("fault", ["none", "handover", "failover"])

@@ -362,6 +362,15 @@ TEST_F(LockTransferTest, SuccessorOfARejectedCommitIsNextButMustReadAgain) {
   EXPECT_EQ(commit_successor(7), VerdictKind::locked);
 }
 
+TEST_F(LockTransferTest, SuccessorIsNextIfItsPredecessorRollsBackInALaterEpoch) {
+  ASSERT_EQ(east.reserve_successor("r", {}, /*may_pass_others=*/true), successor->number);
+  open_epoch(west.list_logged_locks());
+  east.release_lock(holder->number);
+  order_commands();
+  EXPECT_EQ(successor->state, LockState::granted);
+  EXPECT_EQ(rival->state, LockState::waiting);
+}
+
 TEST_F(LockServiceTest, LocksOfAnAbsentNodeEndAfterTheirTimeouts) {
   const Ticket row = acquire_keys(east, "r");
   const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
