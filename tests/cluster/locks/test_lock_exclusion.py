@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from disk_damage import mount_freezable_disk
 from node_operations import get_sequencer_and_followers, restart_until_synced
-from outcomes import RETRYABLE, SUCCESS, poll_until, try_execute
+from outcomes import SUCCESS, poll_until, try_execute
 from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 from sql_workloads import FEATURE_NOT_SUPPORTED, JOBS_SCHEMA
 
@@ -144,4 +144,5 @@ def test_statement_fails_if_it_loses_a_lock_while_it_waits_for_another(sessions)
         sessions.open_connection(0), "BEGIN; TABLE docks ORDER BY id FOR UPDATE", holder
     )
     sessions.end_row_locks()
-    assert locking.result().sqlstate in RETRYABLE
+    # After a pause of over two seconds, the node first reports that it has lost its quorum.
+    assert locking.result().sqlstate in ("40001", "25006")

@@ -182,6 +182,23 @@ def test_rejected_successor_overwrites_no_row_with_its_unlocked_key(start_cluste
     assert cluster.try_execute(LAGGING_NODE, "TABLE orders").rows == [(1, "rival")]
 
 
+def test_rejected_successor_overwrites_no_row_with_an_unlocked_key(start_cluster):
+    """The successor's node applies the rival's row only after the first submission."""
+    cluster = start_cluster(emulate_network=True)
+    rival = cluster.execute_setup(SCHEMA, "CREATE TABLE orders (id text PRIMARY KEY, owner text)")
+    delay_lagging_node(cluster)
+    # New keys of over 256 KiB take no lock.
+    load = "INSERT INTO orders SELECT lpad(i::text, 1400), '{}' FROM generate_series(1, {}) i"
+    commit, outcome, _ = run_pair(
+        cluster,
+        INCREMENT.format(1),
+        f"{load.format('successor', 200)}; {INCREMENT.format(1)}; COMMIT",
+        lambda: rival.execute(load.format("rival", 1)),
+    )
+    assert (commit.sqlstate, outcome.sqlstate) == (SUCCESS, "40001")
+    assert cluster.try_execute(LAGGING_NODE, "SELECT owner FROM orders").rows == [("rival",)]
+
+
 def test_successor_ignores_the_loss_of_another_lock(start_cluster):
     """Blocks of the same node outlast the implicit locks of their retries, on another row."""
     cluster = start_cluster(emulate_network=True)
