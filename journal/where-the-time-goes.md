@@ -86,3 +86,5 @@ Two runs of 4 and 5 minutes on the same machines, in builds without a profile, a
 
 In the second run every node is within 1.6 times its floor, and the west sets the overall p99. In the first, the sequencer left the slow host within 25 s of the start, but its clients stayed; that led to [a lower threshold](slow-nodes.md#a-host-that-withholds-a-third-of-its-time).
 The servers took 229 µs per write, so compiled requests showed no gain at this size.
+
+The next question for separate machines is whether the release build meets 50 ms over 10 minutes, with the data check.
