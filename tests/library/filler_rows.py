@@ -23,6 +23,8 @@ def create_filler_table(
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     node.execute_sql("CREATE TABLE filler (id bigint PRIMARY KEY, body bytea)")
+    # A value under its own key would follow all rows, so its file would overlap every added one.
+    node.execute_sql("ALTER TABLE filler ALTER body SET STORAGE MAIN")
     node.execute_sql("INSERT INTO filler VALUES (0, %s)", [bytes(value_size)])
     node.stop_process()
     counts = ["--file-count", file_count, "--rows-per-file", rows_per_file]
