@@ -20,8 +20,13 @@ endif()
 # See journal/profile-guided-optimization.md.
 if(QUORATE_PROFILE STREQUAL "use")
   set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
+  set(profile_path ${PROJECT_SOURCE_DIR}/cmake/quorate.profdata)
   # A function that has changed since the training is compiled without a profile.
-  add_compile_options(-fprofile-use=${PROJECT_SOURCE_DIR}/cmake/quorate.profdata -Wno-backend-plugin)
+  add_compile_options(-fprofile-use=${profile_path} -Wno-backend-plugin)
+  # Objects of different profiles do not link, so a new profile must change every command.
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${profile_path})
+  file(SHA256 ${profile_path} profile_hash)
+  add_compile_definitions(QUORATE_PROFILE_HASH=${profile_hash})
 elseif(QUORATE_PROFILE STREQUAL "generate")
   add_compile_options(-fprofile-generate)
   add_link_options(-fprofile-generate)
