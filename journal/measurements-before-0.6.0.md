@@ -154,3 +154,18 @@ These are single runs at 60,000 writes a second, on a 32-core machine while othe
 | The east-central link is cut 23 times in five minutes | `measure.py flapping --duration 310 --targets east,central` | No write failed; the longest gap was 79 ms |
 | The sequencer's site is cut off 26 times | The same with `--targets sequencer` | The longest gap was 271 ms, and the site was synced within 2.6 s of its return. 0.2% of the writes failed, most by the client's timeout of 10 s |
 | All five disks lose power, three times | [`promise_run.py`](../docs/guarantees.md#run-the-checks) `--power-loss --faults kill_all --rate 60000`, [adapted](failures-at-full-rate.md) | No promise was violated. Commits resumed within 3 s, and reached the peak rate 15 s later |
+
+## The peak before compiled requests
+
+These runs of `measure.py peak --parcels 3000000 --duration 40` are of commit e1ef5d5e, on an otherwise idle machine of 32 cores. Each passed its data check, and no write failed.
+[Another entry](profile-guided-optimization.md#the-profile-of-060) has their overall p99, CPU time and steal time.
+
+| | Measured |
+|---|---|
+| Write p99 in east, ms | 17.7 / 17.2 / 17.0 |
+| In central | 17.4 / 17.0 / 16.9 |
+| In west | 25.9 / 25.3 / 25.3 |
+| Write p50, all sites, ms | 15.6 / 15.4 / 15.4 |
+| Read p99, ms | 1.0 / 1.0 / 0.9 |
+| Linearizable read p99, ms | 23.7 / 23.4 / 23.4 |
+| Longest gap between commits, ms | 3 / 2 / 2 |
