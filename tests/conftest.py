@@ -15,12 +15,16 @@ from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any
 
+import psycopg
 import pytest
 from cluster import Cluster
 from dev_cluster import BASE_PORT, DevCluster, require_root
 from lock_sessions import LockSessions
 
 pytest_plugins = ["scheduling"]
+
+# The default uses select(), which fails once a worker has over 1,024 open descriptors.
+psycopg.waiting.wait = psycopg.waiting.wait_selector
 
 CLONE_NEWNET = 0x40000000
 
