@@ -54,6 +54,9 @@ def test_load_fails_before_end_of_input_after_loss_of_its_lock(sessions):
         sessions.end_row_locks()
         write_until(has_load_ended, max_chunk_count=300)
 
-    assert error.value.sqlstate in RETRYABLE, error.value
+    # A load also holds an advisory lock, whose loss ends the session. Either can be noticed first.
+    if error.value.sqlstate not in RETRYABLE:
+        assert "terminating connection" in str(error.value), error.value
+        assert "has lost an advisory lock" in sessions.nodes[0].read_log()
     sessions.cluster.wait_until_synced()
     assert fetch_value(observer, "SELECT count(*) FROM loaded") == 0
