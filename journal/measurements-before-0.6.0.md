@@ -169,3 +169,7 @@ These runs of `measure.py peak --parcels 3000000 --duration 40` are of commit e1
 | Read p99, ms | 1.0 / 1.0 / 0.9 |
 | Linearizable read p99, ms | 23.7 / 23.4 / 23.4 |
 | Longest gap between commits, ms | 3 / 2 / 2 |
+
+## The mixed evening before the last profile
+
+The three runs of commit 8e0caa9b in [its entry](mixed-evening.md#with-reports-parked-replays-and-replays-of-rows) carried 60,083 / 60,185 / 60,016 writes a second, with 215 / 213 / 212 µs of CPU per write. Each run's slowest report took 0.6 s.

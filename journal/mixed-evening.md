@@ -73,6 +73,9 @@ I had expected the one replay thread to be the limit. It is busy 30 to 37% of th
 [position of a batch in the lock queues](row-replay.md#the-position-in-the-queues). Since that change the scans' p99 is within 4 ms of the linearizable reads', which take no lock and are
 never replayed, so the host's pauses now set it. The second commit has not run on an undisturbed host. About 1.5% of the writes are parked behind a reroute's lock, which is what remains between 29 and 38 ms.
 
+**The host's pauses were not the whole cause.** With a new profile, commit `fd61e30e` had [three more runs](../docs/performance.md#the-mixed-evening). The one without steal time had the same p99 for scans as one with 1.8 processors stolen, 39 ms.
+Its linearizable reads had 35 ms, against 23 or 24 without `--mixed` on another machine. So the mixed load itself probably delays every request by about 10 ms at the p99. That was not traced.
+
 ## Other contention
 
 Single runs of `8e0caa9b`. One row on five nodes, with 3,000 connections in a closed loop and several processors stolen:

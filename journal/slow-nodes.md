@@ -67,9 +67,11 @@ The slow nodes degraded after 3.6 to 4.3 s, and no other node did. With west-1 a
 
 **The third run misses the target of 1.5 times the dead nodes' p99.** Its first two measured seconds had 2,114 and 782 ms, and the others 39 to 55. So the move had not ended, and waits were far longer than on the slow nodes.
 The likely cause is that sessions were closed faster than they were replaced: each refusal needs a TLS handshake on the paused node. That was not traced, because the only other machine had a load average above 100.
-Since then, at most a quarter of the sessions may be closed and not yet replaced, and the handshake is cheaper. Neither has been measured on a quiet machine.
+Since then, at most a quarter of the sessions may be closed and not yet replaced, and a [cheaper handshake](client-tls.md) was tried and reverted.
 At a load average of 134, with 8,000 writes a second, one node's 2,040 clients took 11 s to move. Refusals ran at about 180 a second, and the closes stayed 350 to 650 ahead of them.
 The other nodes' clients waited too, so the logins may also starve the benchmark's own threads, which share its processors.
+
+**The limit has not removed that tail.** Of [three later runs](../docs/performance.md#slow-nodes) with a new profile, one had 2,785 and 877 ms in its first two measured seconds. Its host withheld 1.7 processors. The other two had no second above 48 ms.
 
 A refusal before the handshake would be cheap, but the client's role is not known then.
 
