@@ -84,7 +84,7 @@ On separate machines at full size, one host withheld 2.9 of 8 cores for minutes,
 apply thread were only 7 ms, against 0.4 to 2.3 elsewhere. A request waits for a processor about six times, and a hypervisor takes it away in short pieces, unlike the pauses of `slow_hosts.py`. A 25 ms timer was 1.5 to 6.9 ms late there, and 0.2 to 1.0 elsewhere.
 
 So 5 ms are now enough, if a node of the same site has room and a timer that is a quarter as late. The timer keeps a node's own clients from being the cause. The site matters because a move to another one costs more than such a host does.
-The host had recovered before the next run, so **this rule has only unit tests**. In that run of five minutes, with 0.2 to 0.4 cores withheld, it degraded no node.
+The host had recovered before the next run, in which, with 0.2 to 0.4 cores withheld, the rule degraded no node. On other machines it did degrade a starved one, [without a gain](where-the-time-goes.md#a-slow-hosts-clients-overload-its-neighbour-fd61e30e).
 
 ## Independent testing
 

@@ -87,4 +87,16 @@ Two runs of 4 and 5 minutes on the same machines, in builds without a profile, a
 In the second run every node is within 1.6 times its floor, and the west sets the overall p99. In the first, the sequencer left the slow host within 25 s of the start, but its clients stayed; that led to [a lower threshold](slow-nodes.md#a-host-that-withholds-a-third-of-its-time).
 The servers took 229 µs per write, so compiled requests showed no gain at this size.
 
-The next question for separate machines is whether the release build meets 50 ms over 10 minutes, with the data check.
+## A slow host's clients overload its neighbour (fd61e30e)
+
+**Question.** Does the release build meet 50 ms over 10 minutes? **It does not.** One run on fresh machines of the same kind. Central-2's host withheld 3.1 to 3.6 cores when sampled, and its node degraded during the warm-up. No write failed in any second's report.
+
+| Clients of | east-1 | east-2 | central-1 | central-2, on central-1 | west-1 |
+|---|---|---|---|---|---|
+| The median second's p50 / p99, ms | 23 / 37 | 25 / 40 | 32 / **94** | 33 / **95** | 39 / 58 |
+| The p99 that a tenth of the seconds exceeded | 55 | 52 | 142 | 142 | 74 |
+
+Every moved client went to the next host of its list, so central-1 served 24,000 writes a second, with its four loops running for 2.8 cores and runnable for 0.7. It was also the sequencer for the first 4.5 minutes, until the role moved to east-1.
+Two nodes' clients then had about the p99 that one slow node's clients had in the earlier run, **so the move gained nothing here**. What stands in the way is the processor time of a write, and that the neighbour takes all of the clients.
+
+There is no overall percentile and no data check. The check's connection to the degraded node was refused 14 times, and the run was ended before its report. The cause was not traced; the benchmark's logins on the other nodes may have counted as that client's move.
