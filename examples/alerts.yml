@@ -138,7 +138,7 @@ groups:
         expr: min(quorate_slot_retention_ratio) > 0.5
         labels: {severity: warning}
         annotations:
-          summary: "A replication slot needs over half of the log of every node."
+          summary: "A replication slot needs over half of the log that any node can keep for it."
       - alert: QuorateSubscriptionFailed
         expr: max(quorate_failed_subscriptions) > 0
         for: 1m

@@ -51,12 +51,27 @@ of them, 1 MiB at a time. The peer drops the row mutations. Such replies take th
 
 ## Retention
 
-A slot pins nothing. The log is already kept up to a size, so a pin could only exceed that size.
+At first a slot pinned nothing, because the log is kept up to a size anyway. But 64 GiB last 53 minutes at 25,000 published scans a second, which is less than a warehouse's outage or a first copy.
+
+| Option | Verdict |
+|---|---|
+| The SQL engine reports the slots to the replica | Eviction begins before the node is synced, so a restart could lose a slot |
+| One pin, for the oldest slot | When that slot exceeds the limit, either all are lost or a dead one fills the limit for ever |
+| **Each eviction pass reads the slots from the storage, and keeps those that fit** | One short scan per pass, once the log has half of its retention. No state |
+
+The limit is lowered to what leaves the disk's reserve, so one rule covers both. Admission counts that log as free space.
+The default is half of the disk: without a limit, a forgotten slot would take the room of sorts and snapshots.
+
 An epoch number cannot tell a new history from an ordinary restart, since both skip epochs. The view
 now records the last epoch that copies elected.
 
 Storage cannot tell whether a key has had a row that expired. So every new key of a table with a `ttl`
 gets a delete, which the sender derives and the log does not hold.
+
+## Connectors
+
+Debezium and Airbyte could not be installed, so their queries were taken from their sources. Debezium lacked only `pg_current_xact_id()` and `xid8`.
+Airbyte's first copy asks for `block_size` and `pg_relation_filenode`, reads `ctid` in ranges of pages, and stores one to resume. Rows have no address that could support that, and answering only its first queries would move the error, so all give 0A000.
 
 ## Applying
 

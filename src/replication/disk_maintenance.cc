@@ -29,6 +29,12 @@ bool is_below_write_limit(DiskSpace space) {
   return space.free_bytes < DiskReserve(space.total_bytes).log_write_limit;
 }
 
+// Merges need room in proportion to the data. Other programs' files do not count.
+std::uint64_t compute_min_free_size(const DiskUsage& usage) {
+  return std::max(DiskReserve(usage.space.total_bytes).log_retention_limit,
+                  (usage.space.free_bytes + usage.log_size + usage.storage_size) / 20);
+}
+
 std::uint8_t to_percent(double fraction) {
   return static_cast<std::uint8_t>(100 * std::clamp(fraction, 0.0, 1.0));
 }
@@ -40,14 +46,19 @@ std::uint64_t choose_log_retention(std::optional<std::uint64_t> configured_size,
   return configured_size.value_or(std::max(storage_size, min_default_retention));
 }
 
+std::uint64_t choose_slot_retention(std::optional<std::uint64_t> configured_size,
+                                    const DiskUsage& usage) {
+  return std::min(
+      configured_size.value_or(usage.space.total_bytes / 2),
+      subtract_saturating(usage.log_size + usage.space.free_bytes, compute_min_free_size(usage)));
+}
+
 EvictionPlan plan_eviction(EvictionPlan configured,
                            std::optional<SequenceNumber> pinned_sequence_number,
                            const DiskUsage& usage, SequenceNumber yielding_pin) {
   const DiskSpace& space = usage.space;
   const DiskReserve reserve(space.total_bytes);
-  // Merges need room in proportion to the data. Other programs' files do not count.
-  const std::uint64_t min_free_size = std::max(
-      reserve.log_retention_limit, (space.free_bytes + usage.log_size + usage.storage_size) / 20);
+  const std::uint64_t min_free_size = compute_min_free_size(usage);
   EvictionPlan plan = configured;
   if (space.free_bytes < min_free_size) {
     plan.retention_byte_count =
@@ -134,6 +145,25 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
       });
 }
 
+EvictionPlan DiskMaintenance::apply_slot_retention(EvictionPlan plan,
+                                                   const DiskUsage& usage) const {
+  // Far below the retention, no eviction is due, and the storage need not be read.
+  if (!parts_.options.list_slot_positions || usage.log_size <= plan.retention_byte_count / 2) {
+    return plan;
+  }
+  const Log& log = parts_.log;
+  const std::uint64_t max_size =
+      choose_slot_retention(parts_.options.max_slot_retention_byte_count, usage);
+  for (const SequenceNumber position : parts_.options.list_slot_positions()) {
+    if (position >= log.get_base_position().sequence_number &&
+        subtract_saturating(usage.log_size, log.get_evictable_size(position + 1)) <= max_size) {
+      plan.first_required_sequence_number =
+          std::min(plan.first_required_sequence_number, position + 1);
+    }
+  }
+  return plan;
+}
+
 absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
     const PassRequest& request) const {
   Log& log = parts_.log;
@@ -149,11 +179,14 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   const StorageStatistics storage = parts_.storage.get_statistics();
   const std::uint64_t retention_size =
       choose_log_retention(parts_.options.log_retention_byte_count, storage.disk_byte_count);
-  const EvictionPlan plan = plan_eviction(
-      {retention_size, request.first_unflushed_sequence_number}, request.pinned_sequence_number,
-      {space, log.get_size(), shares_disk ? storage.disk_byte_count : 0}, request.yielding_pin);
+  const DiskUsage usage{space, log.get_size(), shares_disk ? storage.disk_byte_count : 0};
+  const EvictionPlan plan =
+      plan_eviction({retention_size, request.first_unflushed_sequence_number},
+                    request.pinned_sequence_number, usage, request.yielding_pin);
+  // What only slots retain yields to new data, so the load counts it as evictable.
+  const EvictionPlan slot_plan = apply_slot_retention(plan, usage);
   if (absl::Status status =
-          log.evict(plan.retention_byte_count, plan.first_required_sequence_number);
+          log.evict(slot_plan.retention_byte_count, slot_plan.first_required_sequence_number);
       !status.ok() && !absl::IsResourceExhausted(status)) {
     return status;
   }
@@ -165,7 +198,7 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   }
   const bool is_log_too_long =
       log.get_size() > 2 * retention_size + max_unflushed_log_size &&
-      plan.first_required_sequence_number == request.first_unflushed_sequence_number;
+      slot_plan.first_required_sequence_number == request.first_unflushed_sequence_number;
   return PassResult{
       .base_position = log.get_base_position(),
       .space = is_below_write_limit(storage_space) ? storage_space : space,

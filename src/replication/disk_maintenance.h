@@ -31,6 +31,10 @@ struct DiskUsage {
 // would take longer than a snapshot.
 [[nodiscard]] std::uint64_t choose_log_retention(std::optional<std::uint64_t> configured_size,
                                                  std::uint64_t storage_size);
+// The log size up to which replication slots prevent eviction: configured_size or half of the disk,
+// but no more than leaves the free space that plan_eviction() demands.
+[[nodiscard]] std::uint64_t choose_slot_retention(std::optional<std::uint64_t> configured_size,
+                                                  const DiskUsage& usage);
 // Lowers `configured` as far as the disk demands.
 [[nodiscard]] EvictionPlan plan_eviction(EvictionPlan configured,
                                          std::optional<SequenceNumber> pinned_sequence_number,
@@ -88,6 +92,8 @@ class DiskMaintenance {
 
   // Blocks. Uses only the thread-safe members of parts_.
   [[nodiscard]] absl::StatusOr<PassResult> run_pass(const PassRequest& request) const;
+  // Blocks. Lowers plan.first_required_sequence_number for the slots that this log can keep.
+  [[nodiscard]] EvictionPlan apply_slot_retention(EvictionPlan plan, const DiskUsage& usage) const;
   void complete_pass(const PassResult& result);
 
   Dependencies parts_;

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -55,6 +56,10 @@ struct ReplicaOptions {
 
   // See choose_log_retention().
   std::optional<std::uint64_t> log_retention_byte_count;
+  // See choose_slot_retention().
+  std::optional<std::uint64_t> max_slot_retention_byte_count;
+  // For each replication slot in the storage, the last entry that it no longer needs. May block.
+  std::function<std::vector<SequenceNumber>()> list_slot_positions;
   // Of log eviction, and of measuring the node's load.
   Duration maintenance_interval = std::chrono::milliseconds(25);
 

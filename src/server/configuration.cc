@@ -259,6 +259,7 @@ class TableReader {
 void read_settings(TableReader& reader, NodeSettings& settings) {
   reader.read_size("memory_budget", settings.memory_budget, 256);
   reader.read_size("log_retention_size", settings.log_retention_size, 1);
+  reader.read_size("max_slot_retention_size", settings.max_slot_retention_size, 1);
   reader.read_size("transfer_rate_limit", settings.transfer_rate_limit, 1);
   reader.read_integer("sql_thread_count", settings.sql_thread_count, 1, 256);
   reader.read_integer("background_thread_count", settings.background_thread_count, 1, 256);

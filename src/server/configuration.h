@@ -46,6 +46,7 @@ struct NodeSettings {
   std::optional<std::uint64_t> sql_thread_count;
   std::optional<std::uint64_t> background_thread_count;
   std::optional<std::uint64_t> log_retention_size;
+  std::optional<std::uint64_t> max_slot_retention_size;
   std::uint64_t transfer_rate_limit = std::uint64_t{200} << 20U;
   // Zero disables the periodic comparison.
   Duration verify_interval = std::chrono::hours(24);

@@ -50,6 +50,7 @@ std::string list_restart_changes(const Configuration& first_file, const NodeConf
        QUORATE_COMPARE_KEY(first.settings, second.settings, sql_thread_count),
        QUORATE_COMPARE_KEY(first.settings, second.settings, background_thread_count),
        QUORATE_COMPARE_KEY(first.settings, second.settings, log_retention_size),
+       QUORATE_COMPARE_KEY(first.settings, second.settings, max_slot_retention_size),
        QUORATE_COMPARE_KEY(first.settings, second.settings, transfer_rate_limit),
        QUORATE_COMPARE_KEY(first.settings, second.settings, verify_interval)});
 }

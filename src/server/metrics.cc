@@ -234,7 +234,7 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     "Age of the oldest client transaction that holds a snapshot",
                     current_time - report.engine.oldest_snapshot_time.value_or(current_time));
   metrics.add_value("quorate_slot_retention_ratio",
-                    "Largest share of log_retention_size that a replication slot needs",
+                    "Largest share of the log that slots may retain that one of them needs",
                     report.engine.slot_retention_ratio);
   metrics.add_value("quorate_failed_subscriptions", "Subscriptions that an error has stopped",
                     report.engine.failed_subscription_count);

@@ -21,6 +21,7 @@
 #include "server/upgrade_check.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/feed/replication_slots.h"
 
 namespace quorate {
 namespace {
@@ -28,6 +29,10 @@ namespace {
 constexpr std::string_view status_page =
 #include "status_page.inc"
     ;
+
+std::uint64_t get_history_id(const View& view) {
+  return view.cluster_id.value + view.history_epoch.value;
+}
 
 }  // namespace
 
@@ -156,6 +161,8 @@ ReplicaOptions Node::make_replica_options() const {
                          .nodes = configuration_.get_descriptors(),
                          .random_seed = generate_random_id(),
                          .log_retention_byte_count = node_.settings.log_retention_size,
+                         .max_slot_retention_byte_count = node_.settings.max_slot_retention_size,
+                         .list_slot_positions = [this] { return list_slot_positions(); },
                          .transfer_bytes_per_second = node_.settings.transfer_rate_limit};
   options.timestamp_freeze = {.trigger_key = sql::make_descriptor_key(sql::catalog_header_oid),
                               .release_key = std::string(sql::upgrade_prepared_key)};
@@ -244,17 +251,7 @@ void Node::start_services() {
       .node_name = node_.name,
       .call_peers = std::bind_front(&PeerCalls::call_peers, peer_calls_.get()),
       .get_node_index = [this] { return get_node_index(); },
-      .get_log_status =
-          [this] {
-            const View view = replica_->get_status().view;
-            const Log& log = data_directory_.get_log();
-            const std::uint64_t storage_size =
-                data_directory_.get_storage().get_statistics().disk_byte_count;
-            return sql::LogStatus{
-                view.cluster_id.value + view.history_epoch.value,
-                log.get_base_position().sequence_number, log.get_size(),
-                choose_log_retention(node_.settings.log_retention_size, storage_size)};
-          },
+      .get_log_status = [this] { return get_log_status(); },
       .plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
       .query_memory_size = resources_.get_query_memory(),
       // Storage gives up cache memory before a statement is refused.
@@ -401,6 +398,36 @@ std::int32_t Node::get_node_index() const {
   return static_cast<std::int32_t>(
       std::ranges::find(configuration_.nodes, node_.name, &NodeConfiguration::name) -
       configuration_.nodes.begin());
+}
+
+sql::LogStatus Node::get_log_status() const {
+  const Log& log = data_directory_.get_log();
+  const Storage& storage = data_directory_.get_storage();
+  const std::uint64_t storage_size = storage.get_statistics().disk_byte_count;
+  const DiskSpace space = log.get_disk_space().value_or(DiskSpace{});
+  const bool shares_disk =
+      storage.get_disk_space().value_or(space).file_system_id == space.file_system_id;
+  const DiskUsage usage{space, log.get_size(), shares_disk ? storage_size : 0};
+  const EvictionPlan plan = plan_eviction(
+      {choose_log_retention(node_.settings.log_retention_size, storage_size)}, std::nullopt, usage);
+  return {get_history_id(replica_->get_status().view), log.get_base_position().sequence_number,
+          usage.log_size,
+          std::max(plan.retention_byte_count,
+                   choose_slot_retention(node_.settings.max_slot_retention_size, usage))};
+}
+
+// Eviction begins before the node is synced, so this uses neither a transaction nor the replica.
+std::vector<SequenceNumber> Node::list_slot_positions() const {
+  const Storage& storage = data_directory_.get_storage();
+  std::vector<SequenceNumber> positions;
+  for (const sql::ReplicationSlot& slot : sql::read_slots(*storage.get_snapshot())) {
+    // A temporary slot's row outlasts a session whose node has failed.
+    if (!slot.is_temporary &&
+        slot.history_id == get_history_id(decode_applied_view(storage.get_applied_state()))) {
+      positions.push_back(slot.confirmed_entry);
+    }
+  }
+  return positions;
 }
 
 NodeReport Node::collect_report() const {

@@ -55,6 +55,8 @@ class Node {
   void stop_threads();
   [[nodiscard]] ReplicaOptions make_replica_options() const;
   [[nodiscard]] std::int32_t get_node_index() const;
+  [[nodiscard]] sql::LogStatus get_log_status() const;
+  [[nodiscard]] std::vector<SequenceNumber> list_slot_positions() const;
   [[nodiscard]] NodeReport collect_report() const;
   [[nodiscard]] HttpResponse report_readiness(unsigned draining_status_code) const;
 

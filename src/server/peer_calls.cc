@@ -79,7 +79,9 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
     } else {
       call.pending_indexes[node.id] = call.replies.size();
     }
-    call.replies.push_back({.node_name = node.descriptor.name, .error = std::move(error)});
+    call.replies.push_back({.node_name = node.descriptor.name,
+                            .error = std::move(error),
+                            .is_member = static_cast<bool>(node.member_boot)});
   }
   if (!call.pending_indexes.empty()) {
     std::unique_lock lock(mutex_);

@@ -13,6 +13,7 @@
 #include "transaction/direct_workspace.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
+#include "transaction/outcome_keys.h"
 #include "transaction/schema_keys.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
@@ -112,7 +113,8 @@ void buffer_write(Transaction::State& state, Mutation mutation) {
   // Only rows are locked. A schema change that merges decides for itself.
   if (state.is_read_committed() && !is_row_key(mutation.key) &&
       !mutation.key.starts_with(index_zone_key_prefix) &&
-      mutation.kind != MutationKind::log_record && !state.merges_schema_changes()) [[unlikely]] {
+      !mutation.key.starts_with(outcome_key_prefix) && mutation.kind != MutationKind::log_record &&
+      !state.merges_schema_changes()) [[unlikely]] {
     state.keep_snapshot();
   }
   if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {

@@ -36,6 +36,16 @@ std::vector<ReplicationSlot> read_slots(Transaction& transaction) {
   return slots;
 }
 
+std::vector<ReplicationSlot> read_slots(const Snapshot& snapshot) {
+  std::vector<ReplicationSlot> slots;
+  const auto rows =
+      snapshot.scan({slot_key_prefix, get_prefix_end(slot_key_prefix)}, ScanDirection::forward);
+  while (const StoredRow* row = rows->read_next()) {
+    slots.push_back(decode<ReplicationSlot>(row->value));
+  }
+  return slots;
+}
+
 std::optional<ReplicationSlot> read_slot(Transaction& transaction, std::string_view name) {
   std::string value;
   return transaction.get(std::string(slot_key_prefix).append(name), value, {ReadIntent::certified})
@@ -184,7 +194,7 @@ void AcquiredSlot::throw_missing_log(SequenceNumber entry) const {
   throw SqlError(SqlState::object_not_in_prerequisite_state,
                  fmt::format("can no longer get changes from replication slot \"{}\"", slot_.name))
       .with_detail(fmt::format("No node that answered has position {}, which is beyond "
-                               "log_retention_size or before a state transfer.",
+                               "max_slot_retention_size or before a state transfer.",
                                format_lsn(get_end_lsn(entry))))
       .with_hint(
           "If pg_replication_slots.wal_status is \"lost\" while all nodes are synced, drop the "

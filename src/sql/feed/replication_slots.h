@@ -33,7 +33,9 @@ struct ReplicationSlot {
 
 // Includes temporary slots whose sessions have ended.
 [[nodiscard]] std::vector<ReplicationSlot> read_slots(Transaction& transaction);
-// The same for one slot, as a certified read.
+// Blocks. Omits those that a damaged storage cannot read.
+[[nodiscard]] std::vector<ReplicationSlot> read_slots(const Snapshot& snapshot);
+// One slot, as a certified read.
 [[nodiscard]] std::optional<ReplicationSlot> read_slot(Transaction& transaction,
                                                        std::string_view name);
 // By name, the process ID of each slot's user. Waits for a barrier.

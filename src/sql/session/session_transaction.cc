@@ -36,17 +36,29 @@ void SessionTransaction::fail_block(const TransactionSettings::Checkpoint* savep
   }
   failed_settings_ = share_mode_settings();
   discard_attempt();
+  id_.reset();
   settings_.finish_transaction(/*is_committed=*/false);
 }
 
 void SessionTransaction::finish_transaction(bool is_committed) {
   discard_attempt();
+  if (is_committed || is_in_block()) {
+    id_.reset();
+  }
   settings_.finish_transaction(is_committed);
   failed_settings_ = nullptr;
   attempt_error_ = nullptr;
   rerun_barrier_.reset();
   status_ = TransactionStatus::idle;
   is_active_ = false;
+}
+
+std::uint64_t SessionTransaction::assign_id() {
+  if (!id_) {
+    id_ = std::make_unique<ActiveTransactionId>(*environment_.get_engine().transaction_ids,
+                                                *environment_.get_context().transaction, client_);
+  }
+  return id_->get_id().value;
 }
 
 Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
@@ -332,11 +344,24 @@ void SessionTransaction::confirm_answers() {
   }
 }
 
+CommitResult SessionTransaction::commit_with_record(CommitOptions options) {
+  // A replay may write where the first execution has not, and has only the retained rows.
+  options.replay_policy = ReplayPolicy::never;
+  if (attempt_->has_writes()) {
+    write_commit_record(*attempt_, id_->get_id());
+    return attempt_->commit(options);
+  }
+  // As a write of the attempt, the record would make the commit certify a read-only transaction.
+  CommitResult result = attempt_->commit(options);
+  commit_record_separately(environment_.get_engine().transaction_manager, client_, id_->get_id());
+  return result;
+}
+
 std::optional<std::string> SessionTransaction::commit_attempt(const CommitOptions& options) {
   if (attempt_error_) {
     std::rethrow_exception(attempt_error_);
   }
-  if (!attempt_ && is_in_block() && locks_.has_advisory_locks()) {
+  if (!attempt_ && (id_ || (is_in_block() && locks_.has_advisory_locks()))) {
     open_attempt({});
   }
   if (!attempt_) {
@@ -345,7 +370,7 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   if (attempt_->requires_certification() || attempt_->has_writes()) {
     confirm_login(/*is_for_write=*/true);
   }
-  CommitResult result = attempt_->commit(options);
+  CommitResult result = id_ ? commit_with_record(options) : attempt_->commit(options);
   record_attempt_snapshot();
   record_commit(result.sequence_number);
   if (has_write_statement_) {
@@ -368,6 +393,9 @@ void SessionTransaction::discard_attempt() {
 }
 
 void SessionTransaction::confirm_releases() {
+  if (!is_active_) {
+    id_.reset();
+  }
   if (locks_.take_unconfirmed_release()) {
     environment_.get_engine().transaction_manager.wait_for_submissions(&client_);
   }

@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "sql/session/credentials.h"
+#include "sql/session/outcomes/transaction_ids.h"
 #include "sql/session/settings/transaction_settings.h"
 #include "sql/session/statements/statement_environment.h"
 #include "transaction/locks/transaction_locks.h"
@@ -41,6 +42,9 @@ class SessionTransaction {
   void ensure_active(WallTime current_time) {
     if (!is_active_) {
       is_active_ = true;
+      if (!rerun_barrier_) {
+        id_.reset();
+      }
       environment_.get_evaluation().transaction_time = current_time;
     }
   }
@@ -55,6 +59,13 @@ class SessionTransaction {
   // Ends the transaction. With `is_committed`, commit_attempt() has succeeded or had no work.
   void finish_transaction(bool is_committed);
 
+  // Returns the identifier of pg_current_xact_id(), which outlasts savepoints and reruns. The first
+  // call may wait for a commit. Precondition: a statement is running.
+  std::uint64_t assign_id();
+  [[nodiscard]] std::optional<std::uint64_t> find_id() const {
+    return id_ ? std::optional(id_->get_id().value) : std::nullopt;
+  }
+
   // At READ COMMITTED, the next use of the attempt takes a new snapshot.
   void request_refresh() { is_refresh_due_ = true; }
   // At any level, the next statement moves past the session's last separate commit, if the attempt
@@ -68,7 +79,7 @@ class SessionTransaction {
     const Settings& settings = environment_.get_settings();
     return !is_in_block() && !attempt_ && !attempt_error_ && !rerun_barrier_ &&
            !settings.is_linearizable && settings.min_position == 0 && !unconfirmed_login_ &&
-           locks_.is_idle();
+           locks_.is_idle() && !id_;
   }
   // As open_attempt(), for a transaction in direct mode, which does not become the attempt.
   void attach_direct_transaction(Transaction& transaction);
@@ -123,8 +134,8 @@ class SessionTransaction {
   void confirm_login(bool is_for_write);
 
   [[nodiscard]] SessionLocks& get_locks() { return locks_; }
-  // Waits until every node finds the locks free that this session has released, and removes
-  // what they protected.
+  // Call at the end of a request. Waits until every node finds the locks free that this session has
+  // released, and removes what they protected.
   void confirm_releases();
 
   // Settings with the transaction's modes, which a failed block has already reverted.
@@ -171,6 +182,8 @@ class SessionTransaction {
   // Moves the attempt to such a snapshot if the setting has changed since it began.
   void refresh_for_min_position(bool is_for_write);
   void record_attempt_snapshot();
+  // Commits attempt_ and the commit record of id_.
+  CommitResult commit_with_record(CommitOptions options);
   void throw_deferred_conflict();
   void check_login(Transaction& snapshot);
 
@@ -197,6 +210,8 @@ class SessionTransaction {
   std::unique_ptr<Credentials> unconfirmed_login_;
   // Set within replace_attempt().
   const std::shared_ptr<const Snapshot>* imported_snapshot_ = nullptr;
+  // After the rollback of an implicit transaction, it lasts until no rerun can follow.
+  std::unique_ptr<ActiveTransactionId> id_;
   SessionLocks locks_;
   std::optional<Transaction> attempt_;
   std::exception_ptr attempt_error_;

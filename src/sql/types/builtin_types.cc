@@ -18,6 +18,7 @@
 #include "sql/types/row_locator.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text_search/types.h"
+#include "sql/types/transaction_id.h"
 #include "sql/types/type_modifiers.h"
 #include "sql/types/value_formats.h"
 
@@ -175,6 +176,12 @@ void add_address_types(DescriptorList& list) {
   list.add_type(position, types::pg_lsn, "pg_lsn", "pg_lsn", 8, 3221);
 }
 
+void add_transaction_id_type(DescriptorList& list) {
+  const auto identifier = make_family(TypeCategory::user, ValueKind::string, text::transaction_id,
+                                      binary::fixed_string);
+  list.add_type(identifier, types::xid8, "xid8", "xid8", 8, 271);
+}
+
 void add_row_locator_type(DescriptorList& list) {
   const auto locator =
       make_family(TypeCategory::user, ValueKind::string, text::row_locator, binary::row_locator);
@@ -302,7 +309,8 @@ class TypeTable {
     add_later_types(ClusterVersion::v4,
                     {add_address_types, add_bit_types, add_other_version_4_types, add_range_types,
                      add_routine_types});
-    add_later_types(ClusterVersion::v6, {add_row_locator_type, add_text_search_types});
+    add_later_types(ClusterVersion::v6,
+                    {add_row_locator_type, add_text_search_types, add_transaction_id_type});
     std::ranges::sort(list.descriptors, {}, &TypeDescriptor::oid);
     for (const TypeDescriptor& descriptor : list.descriptors) {
       add_with_array(descriptor);

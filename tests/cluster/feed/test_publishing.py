@@ -524,23 +524,3 @@ def test_recovery_invalidates_slots(create_cluster):
     cluster.start_nodes()
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="recovered"):
         FeedConsumer(node.get_connection_string(), "slot", "feed")
-
-
-def test_slot_beyond_retention_is_refused(create_cluster):
-    cluster = create_cluster(node_count=1, settings={"log_retention_size": "64MiB"})
-    [node] = cluster.initialize_cluster().nodes
-    publish_items(node)
-    node.execute_sql("INSERT INTO items VALUES (1)")
-
-    def is_slot_lost():
-        node.execute_sql("UPDATE items SET note = repeat(random()::text, 200000)")
-        return node.execute_sql("SELECT wal_status FROM pg_replication_slots") == [("lost",)]
-
-    assert node.get_metrics()["quorate_slot_retention_ratio"] < 0.5
-    wait_until(is_slot_lost, "the log is evicted")
-    assert node.get_metrics()["quorate_slot_retention_ratio"] == 1
-    with (
-        pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="log_retention_size"),
-        FeedConsumer(node.get_connection_string(), "slot", "feed") as consumer,
-    ):
-        next(consumer.read_commits(2**63))

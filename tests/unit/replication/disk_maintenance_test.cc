@@ -40,6 +40,19 @@ TEST(DiskMaintenanceTest, PinOfABackupYieldsWithTheRetention) {
   EXPECT_EQ(find_first_required(3 * gibibyte - 1), configured_plan.first_required_sequence_number);
 }
 
+TEST(DiskMaintenanceTest, SlotRetentionYieldsToKeepATwentiethOfTheDiskFree) {
+  const auto choose_size = [](std::optional<std::uint64_t> configured_size,
+                              std::uint64_t free_size) {
+    return choose_slot_retention(configured_size, {.space = {100 * gibibyte, free_size},
+                                                   .log_size = 10 * gibibyte,
+                                                   .storage_size = 90 * gibibyte - free_size});
+  };
+  EXPECT_EQ(choose_size(std::nullopt, 80 * gibibyte), 50 * gibibyte);
+  EXPECT_EQ(choose_size(70 * gibibyte, 80 * gibibyte), 70 * gibibyte);
+  EXPECT_EQ(choose_size(70 * gibibyte, 20 * gibibyte), 25 * gibibyte);
+  EXPECT_EQ(choose_size(70 * gibibyte, 4 * gibibyte), 9 * gibibyte);
+}
+
 TEST(DiskMaintenanceTest, TheLimitsAscendOnADiskOfAnySize) {
   for (std::uint64_t size = 100 * mebibyte; size < 100'000 * gibibyte; size += size / 3) {
     const DiskReserve reserve(size);

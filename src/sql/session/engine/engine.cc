@@ -13,6 +13,8 @@
 #include "sql/session/monitoring/session_views.h"
 #include "sql/session/notifications/notification_commands.h"
 #include "sql/session/notifications/notification_hub.h"
+#include "sql/session/outcomes/outcome_functions.h"
+#include "sql/session/outcomes/transaction_ids.h"
 #include "sql/session/replay/statement_replayer.h"
 #include "sql/session/replication/feed_session.h"
 #include "sql/session/replication/feed_views.h"
@@ -36,6 +38,7 @@ const FunctionRegistry& get_function_registry() {
     result.add_definitions_since(ClusterVersion::v6, register_notification_functions);
     result.add_definitions_since(ClusterVersion::v6, register_publication_functions);
     result.add_definitions_since(ClusterVersion::v6, register_slot_functions);
+    result.add_definitions_since(ClusterVersion::v6, register_outcome_functions);
     return result;
   }();
   return registry;
@@ -67,6 +70,7 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
   notification_hub = std::make_unique<NotificationHub>(manager);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
+  transaction_ids = std::make_unique<TransactionIdRegistry>(*this);
   snapshots = std::make_unique<SnapshotRegistry>();
   subscription_supervisor = std::make_unique<SubscriptionSupervisor>(schema_service);
 }

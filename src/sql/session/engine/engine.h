@@ -30,6 +30,8 @@ struct PeerReply {
   std::string payload;
   // Why there is no payload, as the predicate of "node NAME". Empty on success.
   std::string error;
+  // Whether the latest view admits a process of that node.
+  bool is_member = false;
 };
 
 // What a running engine can change.

@@ -23,6 +23,7 @@ class NotificationHub;
 class SnapshotRegistry;
 class StatementReplayer;
 class SubscriptionSupervisor;
+class TransactionIdRegistry;
 
 // What the sessions of one thread share, so that threads never write the same cache line.
 struct alignas(64) EngineShard {
@@ -75,6 +76,7 @@ struct Engine::State {
   std::unique_ptr<NotificationHub> notification_hub;
   std::unique_ptr<SnapshotRegistry> snapshots;
   std::unique_ptr<SubscriptionSupervisor> subscription_supervisor;
+  std::unique_ptr<TransactionIdRegistry> transaction_ids;
 };
 
 }  // namespace quorate::sql

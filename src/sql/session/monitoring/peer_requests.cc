@@ -2,6 +2,7 @@
 
 #include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
+#include "sql/session/outcomes/transaction_ids.h"
 #include "sql/session/replication/peer_log.h"
 #include "sql/session/session_state.h"
 
@@ -39,6 +40,10 @@ std::string serve_request(Engine::State& engine, const SignalSessionRequest& req
 
 std::string serve_request(Engine::State& /*engine*/, const ListAccessCountsRequest& /*request*/) {
   return encode(collect_access_counts());
+}
+
+std::string serve_request(Engine::State& engine, const TransactionIdRequest& request) {
+  return encode(engine.transaction_ids->get_id_state(request.id));
 }
 
 }  // namespace

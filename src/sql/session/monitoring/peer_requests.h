@@ -80,8 +80,15 @@ struct ReadLogRecordsRequest {
   void serialize(auto& archive) { archive(history_id, after, through); }
 };
 
+// The reply is a TransactionIdState.
+struct TransactionIdRequest {
+  std::uint64_t id = 0;
+  void serialize(auto& archive) { archive(id); }
+};
+
 using PeerRequest = std::variant<CancelByKeyRequest, ListSessionsRequest, SignalSessionRequest,
-                                 ListAccessCountsRequest, LogStatusRequest, ReadLogRecordsRequest>;
+                                 ListAccessCountsRequest, LogStatusRequest, ReadLogRecordsRequest,
+                                 TransactionIdRequest>;
 
 // Thread-safe. Only a ReadLogRecordsRequest blocks.
 [[nodiscard]] std::string serve_peer_request(Engine::State& engine, const PeerRequest& request);

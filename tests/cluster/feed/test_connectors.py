@@ -1,0 +1,132 @@
+"""What Debezium sends, according to its source code. The program itself is not run."""
+
+import concurrent.futures
+import subprocess
+import threading
+from pathlib import Path
+
+import psycopg
+import pytest
+from change_feed import FeedConsumer, get_current_lsn
+from cluster import ADMIN_PASSWORD, wait_until
+
+LARGE_ROW_COUNT = 70_000
+SCHEMA = """
+    CREATE TABLE items (id int PRIMARY KEY, note text);
+    CREATE PUBLICATION feed FOR ALL TABLES"""
+
+
+def test_jdbc_consumer_resumes_within_a_large_transaction_across_failovers(cluster):
+    writer = cluster.nodes[0]
+    writer.execute_sql(SCHEMA)
+    for slot_name in ("slot", "reference"):
+        writer.execute_sql("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [slot_name])
+    is_finished = threading.Event()
+
+    def insert_single_rows():
+        with cluster.nodes[1].open_connection() as connection:
+            for key in range(-1, -5000, -1):
+                connection.execute("INSERT INTO items VALUES (%s)", [key])
+                if is_finished.is_set() and key <= -10:
+                    return
+
+    # Their commits fall between the fragments of the large one, whose LSNs thus precede theirs.
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(insert_single_rows)
+        writer.execute_sql(f"INSERT INTO items SELECT generate_series(1, {LARGE_ROW_COUNT}), 'x'")
+        is_finished.set()
+        future.result()
+    writer.execute_sql("INSERT INTO items VALUES (0)")
+    address = writer.get_connection_string()
+    with FeedConsumer(address, "reference", "feed") as reference:
+        commits = list(reference.read_commits(get_current_lsn(address)))
+    expected_keys = [change.new_row[0] for commit in commits for change in commit.changes]
+    assert writer.execute_sql("SELECT count(*) FROM items") == [(len(expected_keys),)]
+
+    first_index = expected_keys.index("1")
+    end_indexes = [first_index + count for count in (1, 66_000, LARGE_ROW_COUNT)]
+    program = Path(__file__).with_name("ResumingConsumer.java")
+    command = ["java", "-cp", "/usr/share/java/postgresql.jar", program]
+    keys = []
+    with subprocess.Popen(command, stdin=-1, stdout=-1, text=True, bufsize=1) as consumer:
+        for end_index in [*end_indexes, len(expected_keys)]:
+            node = cluster.find_sequencer()
+            wait_until(
+                lambda: not node.execute_sql("SELECT 1 FROM pg_replication_slots WHERE active"),  # noqa: B023
+                "the slot is free",
+            )
+            url = f"jdbc:postgresql://{node.host}:{node.sql_port}/quorate"
+            consumer.stdin.write(
+                f"{url}?user=admin&password={ADMIN_PASSWORD}&socketTimeout=60 "
+                f"{end_index - len(keys)}\n"
+            )
+            keys += consumer.stdout.readline().split()
+            assert keys == expected_keys[:end_index]
+            node.kill_process()
+            cluster.find_sequencer()
+            cluster.start_nodes()
+
+
+@pytest.mark.parametrize("imports_snapshot", [False, True])
+def test_snapshot_with_a_transaction_id_commits_beside_writers(
+    shared_cluster, create_database, imports_snapshot
+):
+    writer = create_database(shared_cluster.nodes[0].get_connection_string())
+    writer.execute(f"{SCHEMA}; INSERT INTO items VALUES (1)")
+    slot_name = writer.info.dbname
+    with (
+        psycopg.connect(writer.address, replication="database", autocommit=True) as replication,
+        psycopg.connect(writer.address) as reader,
+    ):
+        assert replication.execute("IDENTIFY_SYSTEM").fetchone()
+        slot = replication.execute(f'CREATE_REPLICATION_SLOT "{slot_name}"  LOGICAL pgoutput ')
+        reader.execute(
+            "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; "
+            f"SET TRANSACTION SNAPSHOT '{slot.fetchone()[2]}'"
+            if imports_snapshot
+            else "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE"
+        )
+        reader.execute("SET lock_timeout = 10000; LOCK TABLE items IN ACCESS SHARE MODE")
+        transaction_id, lsn = reader.execute(
+            """SELECT CASE pg_is_in_recovery() WHEN 't' THEN '0'::xid8 ELSE pg_current_xact_id() END,
+                      CASE pg_is_in_recovery() WHEN 't' THEN pg_last_wal_receive_lsn()
+                           ELSE pg_current_wal_lsn() END"""
+        ).fetchone()
+        assert 0 < int(transaction_id) < 2**53 and lsn
+        writer.execute("UPDATE items SET note = 'new'")
+        assert reader.execute("TABLE items").fetchall() == [(1, None)]
+        reader.commit()
+
+
+CATALOG_QUERIES = [
+    "SHOW wal_level",
+    "SELECT puballtables FROM pg_publication WHERE pubname = 'feed'",
+    "SELECT schemaname, tablename FROM pg_publication_tables WHERE pubname = 'feed'",
+    """SELECT relreplident FROM pg_class c LEFT JOIN pg_namespace n ON c.relnamespace = n.oid
+       WHERE n.nspname = 'public' AND c.relname = 'items'""",
+    """SELECT t.typname, n.nspname, t.typelem, t.typbasetype, t.typtypmod, t.typcategory, e.labels
+       FROM pg_type t JOIN pg_namespace n ON t.typnamespace = n.oid
+       LEFT JOIN (SELECT enumtypid AS id, array_agg(enumlabel ORDER BY enumsortorder) AS labels
+                  FROM pg_enum GROUP BY id) e ON t.oid = e.id
+       WHERE t.typname IN ('mood', 'int4', '_text', 'xid8') ORDER BY 1""",
+    """SELECT DISTINCT ON (typname) typname, typinput = 'array_in'::regproc, typtype, path.rank
+       FROM pg_type LEFT JOIN (
+           SELECT n.oid, rank FROM pg_namespace n
+           JOIN generate_series(1, array_upper(current_schemas(false), 1)) rank
+           ON n.nspname = (current_schemas(false))[rank]) path ON path.oid = typnamespace
+       WHERE typname IN ('mood', '_mood', 'int4') ORDER BY typname, path.rank""",
+    """SELECT array_position(ARRAY(SELECT b.rolname FROM pg_auth_members m
+           JOIN pg_roles b ON m.roleid = b.oid WHERE m.member = r.oid), 'rds_superuser')::bool
+       FROM pg_roles r WHERE r.rolname = current_user""",
+    "SELECT split_part(indexrelid::regclass::text, '.', 1) FROM pg_index WHERE indisreplident",
+]
+
+
+def test_catalog_queries_match_postgres(shared_cluster, postgres, create_database):
+    results = []
+    for address in (shared_cluster.nodes[0].get_connection_string(), postgres):
+        connection = create_database(address)
+        connection.execute(f"{SCHEMA}; CREATE TYPE mood AS ENUM ('low', 'high')")
+        connection.execute("ALTER TABLE items REPLICA IDENTITY USING INDEX items_pkey")
+        results.append([connection.execute(query).fetchall() for query in CATALOG_QUERIES])
+    assert results[0] == results[1]

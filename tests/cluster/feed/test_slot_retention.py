@@ -1,0 +1,68 @@
+"""A slot keeps the log that it needs, up to max_slot_retention_size."""
+
+import os
+
+import psycopg
+import pytest
+from change_feed import FeedConsumer, get_current_lsn
+from cluster import wait_until
+
+MEBIBYTE = 1 << 20
+
+
+def start_node(create_cluster, max_slot_retention_size):
+    settings = {"log_retention_size": "1MiB", "max_slot_retention_size": max_slot_retention_size}
+    cluster = create_cluster(node_count=1, settings=settings)
+    [node] = cluster.initialize_cluster().nodes
+    node.execute_sql(
+        """CREATE TABLE items (id int PRIMARY KEY); CREATE TABLE padding (payload bytea);
+           INSERT INTO padding VALUES (''); CREATE PUBLICATION feed FOR TABLE items"""
+    )
+    return cluster, node
+
+
+def create_slot(node, name, key):
+    node.execute_sql("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [name])
+    node.execute_sql("INSERT INTO items VALUES (%s)", [key])
+
+
+def append_log(cluster, node, size):
+    for _ in range(size // (4 * MEBIBYTE)):
+        node.execute_sql("UPDATE padding SET payload = %b", [os.urandom(4 * MEBIBYTE)])
+    # A restart flushes the storage, which permits the eviction.
+    node.stop_process()
+    cluster.start_nodes()
+
+
+def get_first_retained_entry(node):
+    return node.get_status()["first_retained_sequence_number"]
+
+
+def consume_keys(node, slot_name):
+    address = node.get_connection_string()
+    with FeedConsumer(address, slot_name, "feed") as consumer:
+        commits = list(consumer.read_commits(get_current_lsn(address)))
+    return [change.new_row[0] for commit in commits for change in commit.changes]
+
+
+@pytest.mark.resource_intensive
+def test_slot_retains_its_log_across_restarts_until_it_exceeds_the_limit(create_cluster):
+    cluster, node = start_node(create_cluster, "200MiB")
+    query = "SELECT slot_name, wal_status FROM pg_replication_slots ORDER BY 1"
+    create_slot(node, "first", key=1)
+    append_log(cluster, node, 140 * MEBIBYTE)
+    create_slot(node, "second", key=2)
+    assert consume_keys(node, "first") == ["1", "2"]
+    assert 0.5 < node.get_metrics()["quorate_slot_retention_ratio"] < 1
+
+    append_log(cluster, node, 100 * MEBIBYTE)
+    wait_until(lambda: get_first_retained_entry(node) > 1, "the first slot's log is evicted")
+    assert node.execute_sql(query) == [("first", "lost"), ("second", "reserved")]
+    assert node.get_metrics()["quorate_slot_retention_ratio"] == 1
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="max_slot_retention"):
+        consume_keys(node, "first")
+    assert consume_keys(node, "second") == ["2"]
+
+    first_entry = get_first_retained_entry(node)
+    node.execute_sql("SELECT pg_replication_slot_advance('second', pg_current_wal_lsn())")
+    wait_until(lambda: get_first_retained_entry(node) > first_entry, "the log shrinks")
