@@ -156,6 +156,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Backup repositories](backup-repository.md)
 - [The change feed and subscriptions](change-feed.md)
 - [The outcome of a commit](transaction-outcomes.md)
+- [Finding afterwards why it was slow](statement-statistics.md)
 - [Bounding the jobs that start by themselves](job-attempts.md)
 - [The delay before a drain](drain-delay.md)
 

@@ -207,7 +207,7 @@ class Fiber {
   [[nodiscard]] Executor& get_executor() const { return *executor_; }
   [[nodiscard]] const char* get_stack_bottom() const { return stack_bottom_; }
 
-  std::atomic<WaitEvent>* wait_event_destination = nullptr;
+  WaitState* wait_event_destination = nullptr;
   std::optional<MonotonicTime>* submission_time_destination = nullptr;
 
  private:
@@ -362,11 +362,11 @@ void yield_fiber() {
   }
 }
 
-std::atomic<WaitEvent>* get_wait_event_destination() {
+WaitState* get_wait_event_destination() {
   return current_fiber != nullptr ? current_fiber->wait_event_destination : nullptr;
 }
 
-void set_wait_event_destination(std::atomic<WaitEvent>* destination) {
+void set_wait_event_destination(WaitState* destination) {
   if (current_fiber != nullptr) {
     current_fiber->wait_event_destination = destination;
   }

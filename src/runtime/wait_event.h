@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
+
+#include "common/time.h"
 
 namespace quorate {
 
@@ -20,17 +23,39 @@ enum class WaitEvent : std::uint8_t {
   sleep,
 };
 
-// Where the current fiber publishes its waits until its body ends. Null outside a fiber.
-[[nodiscard]] std::atomic<WaitEvent>* get_wait_event_destination();
-void set_wait_event_destination(std::atomic<WaitEvent>* destination);
+// By WaitEvent.
+using WaitDurations = std::array<Duration, static_cast<std::size_t>(WaitEvent::sleep) + 1>;
 
-// Publishes `event` while it exists, unless an outer scope has named the wait.
+// The waits of one connection. Other threads may read the atomic members.
+struct WaitState {
+  // Precondition: `event` is none.
+  void begin_wait(WaitEvent new_event) {
+    start_time.store(SystemClock().get_monotonic_time(), std::memory_order_relaxed);
+    event.store(new_event, std::memory_order_release);
+  }
+  void end_wait() {
+    durations[static_cast<std::size_t>(event.load(std::memory_order_relaxed))] +=
+        SystemClock().get_monotonic_time() - start_time.load(std::memory_order_relaxed);
+    event.store(WaitEvent::none, std::memory_order_relaxed);
+  }
+
+  std::atomic<WaitEvent> event = WaitEvent::none;
+  std::atomic<MonotonicTime> start_time;
+  // Of the waits that have ended since the owner cleared it.
+  WaitDurations durations{};
+};
+
+// Where the current fiber publishes its waits until its body ends. Null outside a fiber.
+[[nodiscard]] WaitState* get_wait_event_destination();
+void set_wait_event_destination(WaitState* destination);
+
+// Publishes and times `event` while it exists, unless an outer scope has named the wait.
 class WaitScope {
  public:
   explicit WaitScope(WaitEvent event) {
     if (destination_ != nullptr &&
-        destination_->load(std::memory_order_relaxed) == WaitEvent::none) {
-      destination_->store(event, std::memory_order_relaxed);
+        destination_->event.load(std::memory_order_relaxed) == WaitEvent::none) {
+      destination_->begin_wait(event);
     } else {
       destination_ = nullptr;
     }
@@ -39,12 +64,12 @@ class WaitScope {
   WaitScope& operator=(const WaitScope&) = delete;
   ~WaitScope() {
     if (destination_ != nullptr) {
-      destination_->store(WaitEvent::none, std::memory_order_relaxed);
+      destination_->end_wait();
     }
   }
 
  private:
-  std::atomic<WaitEvent>* destination_ = get_wait_event_destination();
+  WaitState* destination_ = get_wait_event_destination();
 };
 
 }  // namespace quorate

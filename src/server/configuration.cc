@@ -323,7 +323,9 @@ void check_conflicts(const TableReader& reader, const std::vector<NodeConfigurat
       {"sql_address", &NodeConfiguration::sql_address},
       {"http_address", &NodeConfiguration::http_address}};
   if (node.peer_address.host == "0.0.0.0" || node.peer_address.host == "::") {
-    reader.reject_value("peer_address", "expected an address that the other nodes can reach");
+    reader.reject_value(
+        "peer_address",
+        "expected an address that the other nodes can reach; peer_listen_address accepts this one");
   }
   for (const NodeConfiguration& other : earlier_nodes) {
     if (&other != &node && other.name == node.name) {
@@ -373,6 +375,8 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
   }
   reader.read_integer("weight", node.weight, 0, 1000);
   reader.read_address("peer_address", node.peer_address);
+  node.peer_listen_address = node.peer_address;
+  reader.read_address("peer_listen_address", node.peer_listen_address);
   reader.read_address("sql_address", node.sql_address);
   reader.read_address("http_address", node.http_address);
   reader.read_path("data_directory", node.data_directory);

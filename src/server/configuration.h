@@ -58,6 +58,8 @@ struct NodeConfiguration {
   std::string site;
   std::uint32_t weight = 1;
   HostAndPort peer_address;
+  // What the node binds. Defaults to peer_address.
+  HostAndPort peer_listen_address;
   HostAndPort sql_address;
   HostAndPort http_address;
   std::filesystem::path data_directory;

@@ -41,6 +41,10 @@ std::string list_restart_changes(const Configuration& first_file, const NodeConf
       {QUORATE_COMPARE_KEY(first_file, second_file, cluster_name),
        QUORATE_COMPARE_KEY(first_file, second_file, credentials_directory),
        {"peer_address", format_address(first.peer_address) != format_address(second.peer_address)},
+       {"peer_listen_address",
+        format_address(first.peer_address) == format_address(second.peer_address) &&
+            format_address(first.peer_listen_address) !=
+                format_address(second.peer_listen_address)},
        {"sql_address", format_address(first.sql_address) != format_address(second.sql_address)},
        {"http_address", format_address(first.http_address) != format_address(second.http_address)},
        QUORATE_COMPARE_KEY(first, second, data_directory),

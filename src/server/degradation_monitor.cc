@@ -37,6 +37,18 @@ void DegradationMonitor::handle_report(NodeId sender, ServiceReport report) {
   }
 }
 
+std::map<NodeId, std::string_view> DegradationMonitor::list_peer_health() {
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  std::map<NodeId, std::string_view> health;
+  const std::lock_guard lock(peers_mutex_);
+  for (const auto& [id, peer] : peers_) {
+    if (current_time - peer.arrival_time < report_lifetime) {
+      health[id] = get_health_name(peer.report.is_serving, peer.report.is_degraded);
+    }
+  }
+  return health;
+}
+
 void DegradationMonitor::handle_tick() {
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
   // The ticks that a pause has suppressed count too, as the requests that arrive during it do.

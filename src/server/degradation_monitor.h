@@ -27,6 +27,10 @@ struct ServiceReport {
   void serialize(auto& archive) { archive(sample, is_serving, is_degraded, logins); }
 };
 
+[[nodiscard]] constexpr std::string_view get_health_name(bool is_serving, bool is_degraded) {
+  return is_degraded ? "degraded" : is_serving ? "serving" : "not_serving";
+}
+
 // Measures the node's waits, exchanges them with its peers, and applies the decisions of
 // degradation_policy.h to the SQL server. Thread-safe.
 class DegradationMonitor {
@@ -45,6 +49,8 @@ class DegradationMonitor {
 
   void handle_report(NodeId sender, ServiceReport report);
   [[nodiscard]] bool is_degraded() const { return is_degraded_; }
+  // Of the peers that have sent a recent report, as get_health_name() names it.
+  [[nodiscard]] std::map<NodeId, std::string_view> list_peer_health();
   void stop_thread() { thread_ = {}; }
 
  private:

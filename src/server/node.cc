@@ -191,7 +191,8 @@ void Node::open_replica() {
                       format_address(node_.peer_address)},
        .credentials = credentials_,
        .admin_handler = handle_admin_request,
-       .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit())},
+       .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit()),
+       .listen_address = format_address(node_.peer_listen_address)},
       protocol_thread_));
 
   ReplicaHooks hooks;
@@ -448,7 +449,8 @@ NodeReport Node::collect_report() const {
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget,
           .is_drained = drain_controller_->is_draining(),
-          .is_degraded = degradation_monitor_->is_degraded()};
+          .is_degraded = degradation_monitor_->is_degraded(),
+          .peer_health = degradation_monitor_->list_peer_health()};
 }
 
 HttpResponse Node::report_readiness(unsigned draining_status_code) const {
@@ -482,6 +484,9 @@ HttpResponse Node::handle_http_request(std::string_view path) const {
   if (path == "/status") {
     return {.content_type = "application/json", .body = format_status_json(collect_report())};
   }
+  if (path == "/statements") {
+    return {.content_type = "application/json", .body = format_statements_json(*engine_)};
+  }
   if (path == "/metrics") {
     return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
             .body = format_metrics(collect_report())};
@@ -490,7 +495,7 @@ HttpResponse Node::handle_http_request(std::string_view path) const {
     return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};
   }
   return {.status_code = 404,
-          .body = "expected /, /live, /ready, /balancer, /status or /metrics\n"};
+          .body = "expected /, /live, /ready, /balancer, /status, /statements or /metrics\n"};
 }
 
 }  // namespace quorate

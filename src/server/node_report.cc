@@ -1,6 +1,10 @@
 #include "server/node_report.h"
 
+#include <absl/strings/ascii.h>
 #include <nlohmann/json.hpp>
+
+#include "server/degradation_monitor.h"
+#include "sql/session/monitoring/statement_views.h"
 
 namespace quorate {
 namespace {
@@ -65,6 +69,16 @@ Json describe_link(const LinkStatistics& link) {
           {"last_error", link.last_error}};
 }
 
+// Null if the node has sent no recent report.
+Json describe_health(const NodeReport& report, const MemberSummary& member) {
+  if (member.descriptor.name == report.node.name) {
+    return get_health_name(report.replica.state == NodeState::synced && !report.is_drained,
+                           report.is_degraded);
+  }
+  const auto position = report.peer_health.find(make_node_id(member.descriptor.name));
+  return position != report.peer_health.end() ? Json(position->second) : Json();
+}
+
 }  // namespace
 
 std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
@@ -93,12 +107,38 @@ std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
   return members;
 }
 
+std::string format_statements_json(sql::Engine& engine) {
+  constexpr std::size_t max_statement_count = 10;
+  Json statements = Json::array();
+  for (const sql::StatementEntry& entry :
+       sql::list_slowest_statements(engine.get_state(), max_statement_count)) {
+    const sql::StatementTotals& totals = entry.totals;
+    Json stages = Json::object();
+    for (std::size_t index = 0; index < sql::wait_stages.size(); ++index) {
+      stages[std::string(sql::wait_stages[index].name)] =
+          to_seconds(totals.usage.stage_durations[index]);
+    }
+    const std::string verb(totals.query.begin(),
+                           std::ranges::find_if_not(totals.query, absl::ascii_isalpha));
+    statements.push_back({{"query_id", fmt::to_string(static_cast<std::int64_t>(entry.query_id))},
+                          {"verb", absl::AsciiStrToUpper(verb)},
+                          {"call_count", totals.call_count + totals.error_count},
+                          {"error_count", totals.error_count},
+                          {"retry_count", totals.usage.retry_count},
+                          {"total_seconds", to_seconds(totals.usage.duration)},
+                          {"p99_seconds", to_seconds(totals.estimate_quantile(0.99))},
+                          {"stage_seconds", std::move(stages)}});
+  }
+  return statements.dump();
+}
+
 std::string format_status_json(const NodeReport& report) {
   const ReplicaStatus& status = report.replica;
   Json member_names = Json::array();
   Json nodes = Json::array();
   for (const MemberSummary& member : summarize_members(status, report.node.name)) {
     nodes.push_back(describe_member(member));
+    nodes.back()["health"] = describe_health(report, member);
     if (member.is_member) {
       member_names.push_back(member.descriptor.name);
     }

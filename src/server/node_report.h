@@ -34,10 +34,14 @@ struct NodeReport {
   std::uint64_t memory_budget = 0;
   bool is_drained = false;
   bool is_degraded = false;
+  // See DegradationMonitor.
+  std::map<NodeId, std::string_view> peer_health;
 };
 
 // The document of GET /status.
 std::string format_status_json(const NodeReport& report);
+// The document of GET /statements. HTTP has no login, so it omits all of a statement but its verb.
+std::string format_statements_json(sql::Engine& engine);
 // The document of GET /metrics.
 std::string format_metrics(const NodeReport& report);
 

@@ -417,21 +417,23 @@ class AsioConnectionService final : public ConnectionService {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ConnectionService>> ConnectionService::create(
-    const PeerAddress& local_node, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
-    std::size_t queue_byte_limit, Listener& listener) {
-  const std::string& address = local_node.address;
-  const absl::StatusOr<HostAndPort> host_and_port = parse_host_and_port(address);
+    const PeerAddress& local_node, const std::string& listen_address,
+    std::shared_ptr<TlsCredentials> credentials, BootId boot_id, std::size_t queue_byte_limit,
+    Listener& listener) {
+  const absl::StatusOr<HostAndPort> host_and_port = parse_host_and_port(listen_address);
   if (!host_and_port.ok()) {
     return host_and_port.status();
   }
   try {
     return std::make_unique<AsioConnectionService>(
         *host_and_port, std::move(credentials),
-        Hello{.boot_id = boot_id, .peer_address = address, .site = local_node.site},
+        Hello{.boot_id = boot_id, .peer_address = local_node.address, .site = local_node.site},
         queue_byte_limit, listener);
   } catch (const boost::system::system_error& error) {
     return absl::UnavailableError(
-        fmt::format("cannot listen on peer_address {}: {}", address, error.code().message()));
+        fmt::format("cannot listen on {} {}: {}",
+                    listen_address == local_node.address ? "peer_address" : "peer_listen_address",
+                    listen_address, error.code().message()));
   }
 }
 

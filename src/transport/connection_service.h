@@ -59,10 +59,12 @@ class ConnectionService {
     virtual bool deliver_stream_message(NodeId sender, const SharedBytes& message) = 0;
   };
 
-  // Binds the address of `local_node`. `listener` must outlive the result.
+  // Binds `listen_address`, and announces the address of `local_node`. `listener` must outlive the
+  // result.
   static absl::StatusOr<std::unique_ptr<ConnectionService>> create(
-      const PeerAddress& local_node, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
-      std::size_t queue_byte_limit, Listener& listener);
+      const PeerAddress& local_node, const std::string& listen_address,
+      std::shared_ptr<TlsCredentials> credentials, BootId boot_id, std::size_t queue_byte_limit,
+      Listener& listener);
   virtual ~ConnectionService() = default;
 
   virtual void start() = 0;

@@ -56,6 +56,8 @@ class UdpPeerNetwork final : public PeerNetwork,
  public:
   UdpPeerNetwork(PeerNetworkOptions options, EpollLoop& protocol_executor)
       : local_node_(std::move(options.local_node)),
+        listen_address_(options.listen_address.empty() ? local_node_.address
+                                                       : options.listen_address),
         protocol_executor_(protocol_executor),
         admin_handler_(std::make_shared<AdminHandler>(std::move(options.admin_handler))),
         deliveries_(std::make_shared<DeliveryQueue>(protocol_executor, options.queue_byte_limit)),
@@ -70,17 +72,18 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   absl::Status bind_sockets(std::shared_ptr<TlsCredentials> credentials,
                             std::size_t queue_byte_limit) {
-    auto connections = ConnectionService::create(local_node_, std::move(credentials), boot_id_,
-                                                 queue_byte_limit, *this);
+    auto connections = ConnectionService::create(
+        local_node_, listen_address_, std::move(credentials), boot_id_, queue_byte_limit, *this);
     if (!connections.ok()) {
       return connections.status();
     }
     connections_ = *std::move(connections);
     auto socket = UdpSocket::bind(connections_->get_local_address());
     if (!socket.ok()) {
-      return absl::UnavailableError(fmt::format("cannot bind peer_address {} for UDP: {}",
-                                                local_node_.address,
-                                                std::string(socket.status().message())));
+      return absl::UnavailableError(fmt::format(
+          "cannot bind {} {} for UDP: {}",
+          listen_address_ == local_node_.address ? "peer_address" : "peer_listen_address",
+          listen_address_, std::string(socket.status().message())));
     }
     socket_.emplace(*std::move(socket));
     if (socket_->get_receive_buffer_byte_count() < recommended_receive_buffer_byte_count) {
@@ -596,6 +599,7 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   // Any thread.
   const PeerAddress local_node_;
+  const std::string listen_address_;
   const BootId boot_id_ = BootId{generate_random_id()};
   EpollLoop& protocol_executor_;
   const std::shared_ptr<AdminHandler> admin_handler_;

@@ -25,6 +25,8 @@ struct PeerNetworkOptions {
   AdminHandler admin_handler;
   // The memory budget's share for one queue. At most max_queue_byte_count.
   std::size_t queue_byte_limit = max_queue_byte_count;
+  // Unless it is empty, the node listens here instead, and still announces local_node.address.
+  std::string listen_address;
 };
 
 // Counters run from process start.

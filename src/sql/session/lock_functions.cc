@@ -144,11 +144,11 @@ struct LockTarget {
 
 LockTarget describe_target(const LockRequest& request, const Catalog& catalog) {
   std::string_view key = request.intervals.front().begin;
+  if (const std::optional<Oid> table_oid = find_table_of_lock_key(key)) {
+    return {"relation", Value::from_integer(*table_oid)};
+  }
   if (key.starts_with(advisory_key_prefix)) {
     const auto advisory = decode<AdvisoryKey>(key.substr(advisory_key_prefix.size()));
-    if (advisory.argument_count == 0) {
-      return {"relation", Value::from_integer(advisory.high_bits)};
-    }
     return {
         .type = "advisory",
         .advisory_key = {Value::from_integer(advisory.high_bits),
@@ -214,6 +214,14 @@ void list_locks(StatementContext& context,
 }
 
 }  // namespace
+
+std::optional<Oid> find_table_of_lock_key(std::string_view key) {
+  if (!key.starts_with(advisory_key_prefix)) {
+    return std::nullopt;
+  }
+  const auto advisory = decode<AdvisoryKey>(key.substr(advisory_key_prefix.size()));
+  return advisory.argument_count == 0 ? std::optional(advisory.high_bits) : std::nullopt;
+}
 
 void register_lock_functions(FunctionRegistry& registry) {
   register_advisory_functions<LockMode::exclusive>(registry, "");

@@ -10,5 +10,7 @@ class FunctionRegistry;
 void register_lock_functions(FunctionRegistry& registry);
 // pg_locks.
 [[nodiscard]] Relation make_locks_view();
+// Nullopt unless `key` is one of sql/table/table_keys.h.
+[[nodiscard]] std::optional<Oid> find_table_of_lock_key(std::string_view key);
 
 }  // namespace quorate::sql

@@ -88,6 +88,9 @@ void RestartPoint::restart_transaction(const ConflictError* conflict) {
              schema_loss_count_++ % schema_losses_per_restart == 0) {
     ++restart_count_;
   }
+  if (conflict != nullptr) {
+    session_.monitor.record_conflict(*conflict);
+  }
   session_.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
   const bool has_several_statements =
       session_.has_multiple_statements || session_.statement_count > 1;

@@ -383,6 +383,13 @@ void Session::report_current_exception() {
   const SqlError error = convert_current_exception(session.environment.get_catalog());
   if (error.sqlstate == SqlState::serialization_failure) {
     session.transaction.mark_searches_lost();
+    try {
+      throw;
+    } catch (const ConflictError& conflict) {
+      session.monitor.record_conflict(conflict);
+    } catch (...) {  // NOLINT(bugprone-empty-catch)
+      // It names no key.
+    }
   }
   if (session.transaction.is_in_block()) {
     const bool ends_snapshot =

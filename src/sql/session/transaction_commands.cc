@@ -136,6 +136,7 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
 }  // namespace
 
 void commit_transaction(SessionState& session) {
+  session.monitor.begin_commit();
   try {
     if (Transaction* attempt = session.transaction.find_attempt();
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {

@@ -257,7 +257,9 @@ void CompiledRequest::execute_portal() {
   std::string tag;
   append_command_tag(tag, statement.plan->command, row_count);
   session_.channel.send_command_complete(tag);
-  completed_statements_.push_back({&statement, monitor.begin_next_work(), row_count});
+  monitor.begin_next_work();
+  completed_statements_.push_back(
+      {statements_[completed_statements_.size()], monitor.take_usage(), row_count});
 }
 
 std::uint64_t CompiledRequest::send_rows(Execution& execution) {

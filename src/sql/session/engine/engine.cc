@@ -9,8 +9,10 @@
 #include "sql/session/engine/engine_state.h"
 #include "sql/session/monitoring/access_views.h"
 #include "sql/session/monitoring/activity_views.h"
+#include "sql/session/monitoring/contention_history.h"
 #include "sql/session/monitoring/password_view.h"
 #include "sql/session/monitoring/session_views.h"
+#include "sql/session/monitoring/statement_views.h"
 #include "sql/session/notifications/notification_commands.h"
 #include "sql/session/notifications/notification_hub.h"
 #include "sql/session/outcomes/outcome_functions.h"
@@ -49,6 +51,7 @@ const FunctionRegistry& get_function_registry() {
 SessionFeatures make_session_features(const EngineOptions& options) {
   std::vector<Relation> tables = make_session_views();
   add_activity_views(tables);
+  add_statement_views(tables);
   tables.insert(tables.end(), options.virtual_tables.begin(), options.virtual_tables.end());
   add_feed_views(tables);
   tables.push_back(make_audit_events_view());
@@ -71,11 +74,13 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
   transaction_ids = std::make_unique<TransactionIdRegistry>(*this);
+  contention_history = std::make_unique<ContentionHistory>(*this);
   snapshots = std::make_unique<SnapshotRegistry>();
   subscription_supervisor = std::make_unique<SubscriptionSupervisor>(schema_service);
 }
 
 Engine::State::~State() {
+  contention_history.reset();
   subscription_supervisor.reset();
   schema_service.stop_change_supervisor();
   transaction_manager.set_replay_executor(nullptr);

@@ -19,6 +19,7 @@
 
 namespace quorate::sql {
 
+class ContentionHistory;
 class NotificationHub;
 class SnapshotRegistry;
 class StatementReplayer;
@@ -77,6 +78,7 @@ struct Engine::State {
   std::unique_ptr<SnapshotRegistry> snapshots;
   std::unique_ptr<SubscriptionSupervisor> subscription_supervisor;
   std::unique_ptr<TransactionIdRegistry> transaction_ids;
+  std::unique_ptr<ContentionHistory> contention_history;
 };
 
 }  // namespace quorate::sql

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 
 #include "sql/catalog/predefined_roles.h"
 #include "sql/session/monitoring/peer_requests.h"
@@ -135,32 +134,6 @@ void list_session_encryption(StatementContext& context, RowSink emit_row) {
   }
 }
 
-void list_statement_totals(StatementContext& context, RowSink emit_row) {
-  std::map<StatementStatistics::Key, StatementTotals> entries;
-  for (EngineShard* shard : get_session(context).environment.get_engine().list_shards()) {
-    shard->statement_statistics.add_entries_to(entries);
-  }
-  const auto make_milliseconds = [](auto microseconds) {
-    return Value::from_double(static_cast<double>(microseconds) / 1000);
-  };
-  for (const auto& [key, totals] : entries) {
-    const auto [role_oid, database_oid, query_id] = key;
-    if (!can_monitor_role(*context.catalog, context.role_oid, role_oid)) {
-      continue;
-    }
-    const auto call_count = static_cast<double>(totals.call_count);
-    const double mean = static_cast<double>(totals.total_duration.count()) / call_count;
-    const double variance = std::max(totals.squared_duration_sum / call_count - mean * mean, 0.0);
-    emit_row(std::array{make_count(role_oid), make_count(database_oid), Value::from_bool(true),
-                        make_count(query_id), make_text(totals.query),
-                        make_count(totals.call_count),
-                        make_milliseconds(totals.total_duration.count()),
-                        make_milliseconds(totals.min_duration.count()),
-                        make_milliseconds(totals.max_duration.count()), make_milliseconds(mean),
-                        make_milliseconds(std::sqrt(variance)), make_count(totals.row_count)});
-  }
-}
-
 }  // namespace
 
 Value make_client_address(const std::string& client_address) {
@@ -190,20 +163,6 @@ void add_activity_views(std::vector<Relation>& tables) {
                                                  {"client_dn", types::text}});
   tables.push_back(
       make_virtual_table(quorate_schema_oid, "sessions", session_columns, list_cluster_sessions));
-  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_statements",
-                                      {{"userid", types::oid},
-                                       {"dbid", types::oid},
-                                       {"toplevel", types::boolean},
-                                       {"queryid", types::int8},
-                                       {"query", types::text},
-                                       {"calls", types::int8},
-                                       {"total_exec_time", types::float8},
-                                       {"min_exec_time", types::float8},
-                                       {"max_exec_time", types::float8},
-                                       {"mean_exec_time", types::float8},
-                                       {"stddev_exec_time", types::float8},
-                                       {"rows", types::int8}},
-                                      list_statement_totals));
 }
 
 }  // namespace quorate::sql

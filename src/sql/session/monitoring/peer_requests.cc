@@ -2,6 +2,8 @@
 
 #include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
+#include "sql/session/monitoring/contention_history.h"
+#include "sql/session/monitoring/statement_views.h"
 #include "sql/session/outcomes/transaction_ids.h"
 #include "sql/session/replication/peer_log.h"
 #include "sql/session/session_state.h"
@@ -46,6 +48,14 @@ std::string serve_request(Engine::State& engine, const TransactionIdRequest& req
   return encode(engine.transaction_ids->get_id_state(request.id));
 }
 
+std::string serve_request(Engine::State& engine, const ListStatementsRequest& /*request*/) {
+  return encode(list_slowest_statements(engine, StatementStatistics::max_entry_count));
+}
+
+std::string serve_request(Engine::State& engine, const ListContentionRequest& /*request*/) {
+  return encode(engine.contention_history->list_events());
+}
+
 }  // namespace
 
 SessionSummary summarize_session(SessionRecord& record) {
@@ -60,7 +70,7 @@ SessionSummary summarize_session(SessionRecord& record) {
           .authentication = std::string(record.authentication),
           .certificate_subject = record.certificate_subject,
           .start_time = record.start_time,
-          .wait_event = record.wait_event,
+          .wait_event = record.waits.event,
           .activity = record.activity};
 }
 

@@ -35,7 +35,7 @@ struct SessionSummary {
             activity.is_running, status, activity.statement_text, activity.statement_time,
             activity.transaction_time, activity.state_change_time, activity.statement_count,
             activity.error_count, activity.conflict_count, activity.busy_duration,
-            activity.application_name);
+            activity.application_name, activity.query_id);
     activity.status = static_cast<TransactionStatus>(status);
   }
 };
@@ -86,9 +86,20 @@ struct TransactionIdRequest {
   void serialize(auto& archive) { archive(id); }
 };
 
-using PeerRequest = std::variant<CancelByKeyRequest, ListSessionsRequest, SignalSessionRequest,
-                                 ListAccessCountsRequest, LogStatusRequest, ReadLogRecordsRequest,
-                                 TransactionIdRequest>;
+// The reply is a vector of StatementEntry.
+struct ListStatementsRequest {
+  void serialize(auto& /*archive*/) {}
+};
+
+// The reply is a vector of ContentionEvent.
+struct ListContentionRequest {
+  void serialize(auto& /*archive*/) {}
+};
+
+using PeerRequest =
+    std::variant<CancelByKeyRequest, ListSessionsRequest, SignalSessionRequest,
+                 ListAccessCountsRequest, LogStatusRequest, ReadLogRecordsRequest,
+                 TransactionIdRequest, ListStatementsRequest, ListContentionRequest>;
 
 // Thread-safe. Only a ReadLogRecordsRequest blocks.
 [[nodiscard]] std::string serve_peer_request(Engine::State& engine, const PeerRequest& request);

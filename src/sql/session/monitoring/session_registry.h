@@ -27,6 +27,7 @@ struct SessionActivity {
   TransactionStatus status = TransactionStatus::idle;
   // The running or latest statement's display text.
   std::string statement_text;
+  std::uint64_t query_id = 0;
   WallTime statement_time;
   WallTime transaction_time;
   WallTime state_change_time;
@@ -50,7 +51,7 @@ struct ReplicationProgress {
 struct SessionRecord {
   std::atomic<bool> is_cancel_requested = false;
   std::atomic<bool> is_audited = false;
-  std::atomic<WaitEvent> wait_event = WaitEvent::none;
+  WaitState waits;
   std::mutex mutex;
   SessionActivity activity;                        // Guarded by `mutex`.
   std::optional<ReplicationProgress> replication;  // Guarded by `mutex`.

@@ -5,10 +5,13 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
+#include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
 #include "sql/session/client_positions.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/lock_functions.h"
+#include "sql/session/monitoring/contention_history.h"
+#include "sql/session/monitoring/peer_requests.h"
 #include "sql/session/monitoring/view_values.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
@@ -127,6 +130,41 @@ void list_conflicting_keys(StatementContext& context, RowSink emit_row) {
   }
 }
 
+void list_contention_events(StatementContext& context, RowSink emit_row) {
+  const Catalog& catalog = *context.catalog;
+  const auto make_query_id = [&](const ContentionParty& party) {
+    return party.query_id != 0 && can_monitor_role(catalog, context.role_oid, party.role_oid)
+               ? make_count(party.query_id)
+               : Value();
+  };
+  for (const PeerReply& reply : call_nodes(get_session(context), ListContentionRequest{})) {
+    for (const ContentionEvent& event : decode<std::vector<ContentionEvent>>(reply.payload)) {
+      context.check_interrupts();
+      if (!can_monitor_role(catalog, context.role_oid, event.waiter.role_oid)) {
+        continue;
+      }
+      std::string_view key = event.key;
+      KeyOwner owner;
+      if (const std::optional<Oid> table_oid = find_table_of_lock_key(key)) {
+        owner.table = catalog.find_relation(*table_oid);
+      } else if (KeyRange{first_row_key}.contains(key)) {
+        owner = find_key_owner(catalog, key);
+      }
+      const bool shows_key = owner.index != nullptr && event.is_key_exact && !key.empty() &&
+                             can_read_relation(catalog, context.role_oid, *owner.table);
+      emit_row(std::array{
+          make_timestamp(event.start_time), make_text(reply.node_name),
+          make_text(event.is_conflict ? "conflict" : "lock"),
+          owner.table != nullptr ? make_text(owner.table->name) : Value(),
+          owner.index != nullptr ? make_text(owner.index->name) : Value(),
+          shows_key ? make_text(format_key(key, *owner.index, *context.evaluation)) : Value(),
+          Value::from_integer(event.waiter.process_id), make_query_id(event.waiter),
+          event.blocker.process_id != 0 ? Value::from_integer(event.blocker.process_id) : Value(),
+          make_query_id(event.blocker), Value::from_interval({event.duration.count()})});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Relation> make_session_views() {
@@ -166,6 +204,19 @@ std::vector<Relation> make_session_views() {
                           {"key", types::text},
                           {"conflict_count", types::int8}},
                          list_conflicting_keys),
+      make_virtual_table(quorate_schema_oid, "contention_events",
+                         {{"time", types::timestamptz},
+                          {"node", types::text},
+                          {"kind", types::text},
+                          {"table_name", types::name},
+                          {"index_name", types::name},
+                          {"key", types::text},
+                          {"waiter_pid", types::int4},
+                          {"waiter_query_id", types::int8},
+                          {"blocker_pid", types::int4},
+                          {"blocker_query_id", types::int8},
+                          {"duration", types::interval}},
+                         list_contention_events),
       make_locks_view(),
   };
 }

@@ -8,6 +8,7 @@
 
 #include "runtime/fiber.h"
 #include "sql/parser/redaction.h"
+#include "sql/session/monitoring/contention_history.h"
 #include "sql/table/access_counters.h"
 #include "transaction/transaction.h"
 
@@ -44,7 +45,7 @@ StatementMonitor::StatementMonitor(StatementEnvironment& environment)
 }
 
 StatementMonitor::~StatementMonitor() {
-  if (get_wait_event_destination() == &record_->wait_event) {
+  if (get_wait_event_destination() == &record_->waits) {
     set_wait_event_destination(nullptr);
   }
   if (is_registered_) {
@@ -72,9 +73,10 @@ void StatementMonitor::begin_work() {
   if (!std::exchange(is_in_request_, true)) {
     // A cancellation that arrived while the session was idle has no target.
     record_->is_cancel_requested.store(false, std::memory_order_relaxed);
+    record_->waits.durations = {};
   }
   is_working_ = true;
-  set_wait_event_destination(&record_->wait_event);
+  set_wait_event_destination(&record_->waits);
   start_timeout();
   work_start_time_ = timeout_start_time_;
   environment_.get_evaluation().statement_time = SystemClock().get_wall_time();
@@ -107,6 +109,7 @@ void StatementMonitor::record_statement(const StatementPointer& statement) {
     memory_.check_usage(0);
   }
   if (!is_restarting_) {
+    flush_last_call();
     running_statement_ = statement;
   }
   publish_statement(*statement, environment_.get_evaluation().statement_time);
@@ -117,29 +120,66 @@ void StatementMonitor::publish_statement(const CompiledStatement& statement, Wal
   SessionActivity& activity = record_->activity;
   activity.is_running = activity.holds_snapshot = true;
   activity.statement_text = statement.get_display_text();
+  activity.query_id = statement.query_id;
   activity.statement_time = activity.state_change_time = start_time;
   activity.transaction_time = environment_.get_evaluation().transaction_time;
 }
 
-void StatementMonitor::record_statements(std::span<const CompletedStatement> statements) {
-  for (const auto& [statement, duration, row_count] : statements) {
-    environment_.get_shard().statement_statistics.record_call(environment_.get_context(),
-                                                              *statement, duration, row_count);
-  }
-  request_statement_count_ += statements.size();
-  if (!statements.empty()) {
-    publish_statement(*statements.back().statement,
-                      environment_.get_evaluation().statement_time - statements.back().duration);
+StatementCall StatementMonitor::make_call(const StatementUsage& usage,
+                                          std::uint64_t row_count) const {
+  const StatementContext& context = environment_.get_context();
+  return {context.role_oid, context.database_oid, usage, row_count};
+}
+
+void StatementMonitor::flush_last_call() {
+  is_committing_ = false;
+  if (const StatementPointer statement = std::move(last_statement_)) {
+    environment_.get_shard().statement_statistics.record_call(*statement, last_call_);
   }
 }
 
-Duration StatementMonitor::begin_next_work() {
+void StatementMonitor::record_statements(std::span<const CompletedStatement> statements) {
+  if (statements.empty()) {
+    return;
+  }
+  flush_last_call();
+  for (const auto& [statement, usage, row_count] : statements.first(statements.size() - 1)) {
+    environment_.get_shard().statement_statistics.record_call(**statement,
+                                                              make_call(usage, row_count));
+  }
+  const CompletedStatement& last = statements.back();
+  last_statement_ = *last.statement;
+  last_call_ = make_call(last.usage, last.row_count);
+  request_statement_count_ += statements.size();
+  publish_statement(*last_statement_,
+                    environment_.get_evaluation().statement_time - last.usage.duration);
+}
+
+void StatementMonitor::begin_next_work() {
   start_timeout();
   const Duration duration =
       timeout_start_time_ - std::exchange(work_start_time_, timeout_start_time_);
   request_duration_ += duration;
   environment_.get_evaluation().statement_time += duration;
-  return duration;
+}
+
+StatementUsage StatementMonitor::take_usage(Duration work_duration) {
+  StatementUsage usage{.duration = request_duration_ + work_duration - request_usage_.duration,
+                       .retry_count = std::exchange(retry_count_, 0)};
+  for (std::size_t index = 0; index < wait_stages.size(); ++index) {
+    usage.stage_durations[index] = std::exchange(
+        record_->waits.durations[static_cast<std::size_t>(wait_stages[index].event)], {});
+  }
+  request_usage_ += usage;
+  return usage;
+}
+
+void StatementMonitor::record_conflict(const ConflictError& conflict) {
+  const CompiledStatement* statement =
+      running_statement_ ? running_statement_.get() : last_statement_.get();
+  environment_.get_engine().contention_history->record_conflict(
+      *record_, statement != nullptr ? statement->query_id : 0, conflict.key,
+      SystemClock().get_wall_time() - environment_.get_evaluation().transaction_time);
 }
 
 void StatementMonitor::wait_for_disk(absl::FunctionRef<void()> wait) {
@@ -151,13 +191,16 @@ void StatementMonitor::wait_for_disk(absl::FunctionRef<void()> wait) {
 }
 
 void StatementMonitor::record_completion(std::string_view command_tag) {
-  if (const StatementPointer statement = std::move(running_statement_)) {
+  if (running_statement_) {
     const std::string_view last_word = command_tag.substr(command_tag.rfind(' ') + 1);
     std::uint64_t row_count = 0;
     std::from_chars(last_word.data(), last_word.data() + last_word.size(), row_count);
-    environment_.get_shard().statement_statistics.record_call(
-        environment_.get_context(), *statement,
-        SystemClock().get_monotonic_time() - work_start_time_, row_count);
+    last_statement_ = std::move(running_statement_);
+    last_call_ =
+        make_call(take_usage(is_working_ ? SystemClock().get_monotonic_time() - work_start_time_
+                                         : Duration()),
+                  row_count);
+    is_committing_ = false;
   }
 }
 
@@ -168,17 +211,29 @@ void StatementMonitor::end_work() {
 }
 
 void StatementMonitor::begin_detached_wait() {
-  record_->wait_event.store(WaitEvent::commit, std::memory_order_relaxed);
+  begin_commit();
+  record_->waits.begin_wait(WaitEvent::commit);
   memory_.finish_fiber();
 }
 
 void StatementMonitor::end_detached_wait() {
-  record_->wait_event.store(WaitEvent::none, std::memory_order_relaxed);
-  set_wait_event_destination(&record_->wait_event);
+  record_->waits.end_wait();
+  set_wait_event_destination(&record_->waits);
 }
 
 void StatementMonitor::record_error(const SqlError& error) {
+  const bool is_error_of_last_call = is_committing_ || is_restarting_;
+  end_restart();
   end_work();
+  if (running_statement_) {
+    last_statement_ = std::move(running_statement_);
+    last_call_ = make_call(take_usage(), 0);
+    last_call_.has_failed = true;
+  } else if (is_error_of_last_call) {
+    last_call_.usage += take_usage();
+    last_call_.has_failed = true;
+  }
+  flush_last_call();
   has_reported_interruption_ |= error.sqlstate == SqlState::query_canceled ||
                                 error.sqlstate == SqlState::transaction_resolution_unknown;
   environment_.get_shard().error_count.fetch_add(1, std::memory_order_relaxed);
@@ -195,11 +250,14 @@ void StatementMonitor::record_error(const SqlError& error) {
 void StatementMonitor::finish_request(TransactionStatus status) {
   end_restart();
   end_work();
+  last_call_.usage += take_usage();
+  flush_last_call();
   Duration threshold = environment_.get_settings().slow_query_threshold;
   if (threshold == record_->default_slow_query_threshold) {
     threshold = environment_.get_engine().slow_query_threshold.load(std::memory_order_relaxed);
   }
   std::optional<std::string> slow_statement;
+  std::uint64_t query_id = 0;
   {
     const std::lock_guard lock(record_->mutex);
     SessionActivity& activity = record_->activity;
@@ -212,10 +270,11 @@ void StatementMonitor::finish_request(TransactionStatus status) {
     if (threshold >= Duration::zero() && request_duration_ >= threshold &&
         request_statement_count_ > 0) {
       slow_statement = activity.statement_text;
+      query_id = activity.query_id;
     }
   }
   if (slow_statement) {
-    log_slow_request(*slow_statement);
+    log_slow_request(*slow_statement, query_id);
   }
   environment_.get_shard().statement_count.fetch_add(request_statement_count_,
                                                      std::memory_order_relaxed);
@@ -226,9 +285,10 @@ void StatementMonitor::finish_request(TransactionStatus status) {
   running_statement_ = nullptr;
   request_statement_count_ = 0;
   request_duration_ = {};
+  request_usage_ = {};
 }
 
-void StatementMonitor::log_slow_request(std::string_view statement_text) {
+void StatementMonitor::log_slow_request(std::string_view statement_text, std::uint64_t query_id) {
   EngineShard& shard = environment_.get_shard();
   ++shard.slow_statement_count;
   const std::int64_t second =
@@ -237,11 +297,17 @@ void StatementMonitor::log_slow_request(std::string_view statement_text) {
     shard.slow_log_line_count = 0;
   }
   if (++shard.slow_log_line_count <= max_slow_log_lines_per_second) {
+    std::string waits;
+    for (std::size_t index = 0; index < wait_stages.size(); ++index) {
+      waits += fmt::format(" {}_ms={:.1f}", wait_stages[index].name,
+                           1000 * to_seconds(request_usage_.stage_durations[index]));
+    }
     spdlog::warn(
-        "slow query: duration_ms={:.1f} pid={} user={:?} client_address={} statement_count={} "
-        "last_statement={:?}",
-        static_cast<double>(request_duration_.count()) / 1000, record_->key.process_id,
-        record_->user_name, record_->client_address, request_statement_count_,
+        "slow query: duration_ms={:.1f}{} retry_count={} pid={} user={:?} client_address={} "
+        "statement_count={} query_id={} last_statement={:?}",
+        1000 * to_seconds(request_duration_), waits, request_usage_.retry_count,
+        record_->key.process_id, record_->user_name, record_->client_address,
+        request_statement_count_, static_cast<std::int64_t>(query_id),
         environment_.get_engine().logs_slow_query_literals ? std::string(statement_text)
                                                            : normalize_query(statement_text));
   }

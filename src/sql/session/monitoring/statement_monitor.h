@@ -7,14 +7,19 @@
 #include <span>
 
 #include "sql/session/monitoring/session_registry.h"
+#include "sql/session/monitoring/statement_statistics.h"
 #include "sql/session/statements/statement_environment.h"
 #include "transaction/transaction_client.h"
+
+namespace quorate {
+class ConflictError;
+}  // namespace quorate
 
 namespace quorate::sql {
 
 struct CompletedStatement {
-  const CompiledStatement* statement = nullptr;
-  Duration duration{};
+  const StatementPointer* statement = nullptr;
+  StatementUsage usage;
   std::uint64_t row_count = 0;
 };
 
@@ -36,12 +41,20 @@ class StatementMonitor final : public TransactionClient {
   // Starts the timeout for a message's or a statement's work, and sets statement_time.
   void begin_work();
   void record_statement(const StatementPointer& statement);
-  // Adds the recorded statement to pg_stat_statements.
+  // The recorded statement enters the statistics with the next one, or at the end of the request.
   void record_completion(std::string_view command_tag);
   // As both for each of `statements`, which have run without them.
   void record_statements(std::span<const CompletedStatement> statements);
-  // As end_work() and begin_work(). Returns the duration of the work that ends.
-  Duration begin_next_work();
+  // As end_work() and begin_work().
+  void begin_next_work();
+  // Returns what the request has used since the last call, with `work_duration` of the current
+  // work.
+  [[nodiscard]] StatementUsage take_usage(Duration work_duration = {});
+  // The commit of an implicit transaction, and its error, count for the last completed statement.
+  void begin_commit() { is_committing_ = true; }
+  void record_retry() { ++retry_count_; }
+  // Adds a lost certification to the history of contention.
+  void record_conflict(const ConflictError& conflict);
   [[nodiscard]] MonotonicTime get_work_start_time() const { return work_start_time_; }
   // Adds the time since begin_work() to the request's.
   void end_work();
@@ -49,6 +62,7 @@ class StatementMonitor final : public TransactionClient {
   // The timeout of a single statement covers all its runs. With several, each run has its own.
   void begin_restart(bool has_several_statements) {
     is_restarting_ = true;
+    record_retry();
     restarts_timeout_ = has_several_statements;
   }
   // The session waits for its client, so a cancellation from now on has no target.
@@ -93,12 +107,22 @@ class StatementMonitor final : public TransactionClient {
   void publish_statement(const CompiledStatement& statement, WallTime start_time);
   void start_timeout();
   void audit_statement(const CompiledStatement& statement);
-  void log_slow_request(std::string_view statement_text);
+  [[nodiscard]] StatementCall make_call(const StatementUsage& usage, std::uint64_t row_count) const;
+  void flush_last_call();
+  void log_slow_request(std::string_view statement_text, std::uint64_t query_id);
 
   StatementEnvironment& environment_;
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
   RequestMemory memory_;
   StatementPointer running_statement_;
+  // Null once last_call_ is in the statistics.
+  StatementPointer last_statement_;
+  StatementCall last_call_;
+  // The sum of the request's results of take_usage().
+  StatementUsage request_usage_;
+  // Since take_usage().
+  std::uint64_t retry_count_ = 0;
+  bool is_committing_ = false;
   bool is_in_request_ = false;
   bool is_working_ = false;
   bool has_reported_interruption_ = false;

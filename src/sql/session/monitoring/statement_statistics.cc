@@ -1,7 +1,9 @@
 #include "sql/session/monitoring/statement_statistics.h"
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
+#include <cmath>
 #include <vector>
 
 #include <absl/strings/ascii.h>
@@ -100,6 +102,18 @@ void visit_tokens(std::string_view text, const auto& visit) {
   }
 }
 
+// Durations below 8 microseconds have a bucket each.
+std::size_t get_bucket_index(Duration duration) {
+  const auto count = static_cast<std::uint64_t>(std::max<Duration::rep>(duration.count(), 0));
+  const auto shift = static_cast<unsigned>(std::max<int>(std::bit_width(count), 3) - 3);
+  return std::size_t{4} * shift + (count >> shift);
+}
+
+Duration get_bucket_maximum(std::size_t index) {
+  const std::size_t shift = std::max<std::size_t>(index / 4, 1) - 1;
+  return Duration(((index - 4 * shift + 1) << shift) - 1);
+}
+
 }  // namespace
 
 std::string normalize_query(std::string_view text) {
@@ -128,6 +142,26 @@ std::string normalize_query(std::string_view text) {
   return query;
 }
 
+void StatementTotals::add_call(const StatementCall& call) {
+  const Duration duration = call.usage.duration;
+  usage += call.usage;
+  peak_duration = std::max(peak_duration, duration);
+  const std::size_t index = get_bucket_index(duration);
+  duration_counts.resize(std::max(duration_counts.size(), index + 1));
+  ++duration_counts[index];
+  if (call.has_failed) {
+    ++error_count;
+    return;
+  }
+  ++call_count;
+  row_count += call.row_count;
+  total_duration += duration;
+  min_duration = std::min(min_duration, duration);
+  max_duration = std::max(max_duration, duration);
+  const auto microseconds = static_cast<double>(duration.count());
+  squared_duration_sum += microseconds * microseconds;
+}
+
 void StatementTotals::add_totals(const StatementTotals& other) {
   call_count += other.call_count;
   row_count += other.row_count;
@@ -135,12 +169,29 @@ void StatementTotals::add_totals(const StatementTotals& other) {
   min_duration = std::min(min_duration, other.min_duration);
   max_duration = std::max(max_duration, other.max_duration);
   squared_duration_sum += other.squared_duration_sum;
+  error_count += other.error_count;
+  usage += other.usage;
+  peak_duration = std::max(peak_duration, other.peak_duration);
+  duration_counts.resize(std::max(duration_counts.size(), other.duration_counts.size()));
+  std::ranges::transform(other.duration_counts, duration_counts, duration_counts.begin(),
+                         std::plus());
 }
 
-void StatementStatistics::record_call(const StatementContext& context,
-                                      const CompiledStatement& statement, Duration duration,
-                                      std::uint64_t row_count) {
-  const Key key(context.role_oid, context.database_oid, statement.query_id);
+Duration StatementTotals::estimate_quantile(double fraction) const {
+  const double rank = std::ceil(fraction * static_cast<double>(call_count + error_count));
+  std::uint64_t cumulative_count = 0;
+  for (std::size_t index = 0; index < duration_counts.size(); ++index) {
+    cumulative_count += duration_counts[index];
+    if (static_cast<double>(cumulative_count) >= rank) {
+      return std::min(get_bucket_maximum(index), peak_duration);
+    }
+  }
+  return peak_duration;
+}
+
+void StatementStatistics::record_call(const CompiledStatement& statement,
+                                      const StatementCall& call) {
+  const Key key(call.role_oid, call.database_oid, statement.query_id);
   const std::lock_guard lock(mutex_);
   auto position = entries_.find(key);
   if (position == entries_.end()) [[unlikely]] {
@@ -152,16 +203,14 @@ void StatementStatistics::record_call(const StatementContext& context,
     position->second.query =
         query.substr(0, find_character_offset(query, max_stored_character_count));
   }
-  const auto microseconds = static_cast<double>(duration.count());
-  position->second.add_totals(
-      {1, row_count, duration, duration, duration, microseconds * microseconds});
+  position->second.add_call(call);
 }
 
 void StatementStatistics::evict_entries() {
   std::vector<std::pair<Duration, Key>> ranks;
   ranks.reserve(entries_.size());
   for (const auto& [key, totals] : entries_) {
-    ranks.emplace_back(totals.total_duration, key);
+    ranks.emplace_back(totals.usage.duration, key);
   }
   const auto end = ranks.begin() + std::ssize(ranks) / 4;
   std::ranges::nth_element(ranks, end);

@@ -6,11 +6,13 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "common/time.h"
 #include "sql/context/statement_context.h"
+#include "sql/session/monitoring/statement_usage.h"
 #include "sql/session/prepared/compiled_statement.h"
 
 namespace quorate::sql {
@@ -19,18 +21,43 @@ namespace quorate::sql {
 // comments and repeated white space.
 [[nodiscard]] std::string normalize_query(std::string_view text);
 
-// A row of pg_stat_statements.
-struct StatementTotals {
-  void add_totals(const StatementTotals& other);
+// One execution of a statement, with its retries, and with the commit of an implicit transaction
+// that it ends.
+struct StatementCall {
+  Oid role_oid = 0;
+  Oid database_oid = 0;
+  StatementUsage usage;
+  std::uint64_t row_count = 0;
+  bool has_failed = false;
+};
 
+struct StatementTotals {
+  void add_call(const StatementCall& call);
+  void add_totals(const StatementTotals& other);
+  // Of all calls. At most 25% above the exact value.
+  [[nodiscard]] Duration estimate_quantile(double fraction) const;
+
+  // These are of the calls that have succeeded, as in pg_stat_statements.
   std::uint64_t call_count = 0;
   std::uint64_t row_count = 0;
   Duration total_duration{};
   Duration min_duration = Duration::max();
   Duration max_duration{};
-  // In square microseconds.
+  // In square microseconds. Not encoded.
   double squared_duration_sum = 0;
+
+  std::uint64_t error_count = 0;
+  // These three are of all calls.
+  StatementUsage usage;
+  Duration peak_duration{};
+  // Four buckets for each power of two.
+  std::vector<std::uint64_t> duration_counts;
   std::string query;
+
+  void serialize(auto& archive) {
+    archive(call_count, row_count, total_duration, min_duration, max_duration, error_count, usage,
+            peak_duration, duration_counts, query);
+  }
 };
 
 // The completed statements of one thread's sessions. Thread-safe.
@@ -41,8 +68,7 @@ class StatementStatistics {
   // At this count, the quarter that has taken the least time is dropped.
   static constexpr std::size_t max_entry_count = 1000;
 
-  void record_call(const StatementContext& context, const CompiledStatement& statement,
-                   Duration duration, std::uint64_t row_count);
+  void record_call(const CompiledStatement& statement, const StatementCall& call);
   void add_entries_to(std::map<Key, StatementTotals>& totals);
   void remove_entries();
 

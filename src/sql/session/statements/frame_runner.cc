@@ -351,6 +351,7 @@ class FrameRunner final : public RetryController {
   void prepare_retry(RetryReason reason, bool starts_final_run) {
     ++retry_count_;
     requires_final_run_ = starts_final_run;
+    session_.monitor.record_retry();
     session_.environment.get_shard().statement_retry_count.fetch_add(1, std::memory_order_relaxed);
     get_attempt().get_locks().throw_if_lock_lost();
     if (reason == RetryReason::schema_error) {
