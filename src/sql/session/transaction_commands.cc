@@ -155,7 +155,10 @@ void commit_transaction(SessionState& session) {
       if (has_commit_actions(context)) {
         run_with_snapshot(session, /*is_for_write=*/true, [&] { run_commit_actions(context); });
       }
-      omit_transient_routines(*session.transaction.find_attempt(), context);
+      // No write may follow the omission, and an identifier's commit record would.
+      if (!session.transaction.find_id()) {
+        omit_transient_routines(*session.transaction.find_attempt(), context);
+      }
     }
     if (!session.audit_event_keys.empty()) [[unlikely]] {
       stamp_audit_events(session);

@@ -88,7 +88,8 @@ def test_snapshot_with_a_transaction_id_commits_beside_writers(
         )
         reader.execute("SET lock_timeout = 10000; LOCK TABLE items IN ACCESS SHARE MODE")
         transaction_id, lsn = reader.execute(
-            """SELECT CASE pg_is_in_recovery() WHEN 't' THEN '0'::xid8 ELSE pg_current_xact_id() END,
+            """SELECT CASE pg_is_in_recovery() WHEN 't' THEN '0'::xid8
+                           ELSE pg_current_xact_id() END,
                       CASE pg_is_in_recovery() WHEN 't' THEN pg_last_wal_receive_lsn()
                            ELSE pg_current_wal_lsn() END"""
         ).fetchone()

@@ -66,3 +66,20 @@ def test_slot_retains_its_log_across_restarts_until_it_exceeds_the_limit(create_
     first_entry = get_first_retained_entry(node)
     node.execute_sql("SELECT pg_replication_slot_advance('second', pg_current_wal_lsn())")
     wait_until(lambda: get_first_retained_entry(node) > first_entry, "the log shrinks")
+
+
+@pytest.mark.resource_intensive
+def test_slot_yields_before_the_disk_refuses_a_write(start_cluster):
+    cluster = start_cluster(node_count=1, log_retention_size="1MiB", max_slot_retention_size="1TiB")
+    cluster.limit_disk_size(1536)
+    cluster.execute_setup(
+        "CREATE TABLE padding (payload bytea)",
+        "INSERT INTO padding VALUES ('')",
+        "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')",
+    )
+    statuses = []
+    with cluster.open_connection() as connection:
+        for _ in range(1800):
+            connection.execute("UPDATE padding SET payload = %b", [os.urandom(MEBIBYTE)])
+            statuses += connection.execute("SELECT wal_status FROM pg_replication_slots").fetchone()
+    assert (statuses[0], statuses[-1]) == ("reserved", "lost")

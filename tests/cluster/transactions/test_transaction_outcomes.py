@@ -58,6 +58,8 @@ SCRIPTS = [
     ["BEGIN", GET_ID, "CREATE TABLE created ()", "COMMIT"],
     ["BEGIN", GET_ID, "CREATE TEMP TABLE report AS TABLE notes", "COMMIT"],
     ["BEGIN", GET_ID, "INSERT INTO notes SELECT generate_series(10, 200000)", "COMMIT"],
+    ["BEGIN", GET_ID, "CREATE FUNCTION pg_temp.one() RETURNS int RETURN 1", "COMMIT"],
+    ["BEGIN", GET_ID, "NOTIFY channel", "COMMIT"],
     [GET_ID],
     [f"{GET_ID}; ROLLBACK; INSERT INTO notes VALUES (5)"],
 ]
@@ -72,7 +74,7 @@ def run_scripts(address, observer_address, level):
     ):
         connection.execute(f"SET default_transaction_isolation = '{level}'")
         connection.execute(
-            "CREATE TABLE notes (id int UNIQUE, parent int REFERENCES notes (id) INITIALLY DEFERRED)"
+            "CREATE TABLE notes (id int UNIQUE, up int REFERENCES notes (id) INITIALLY DEFERRED)"
         )
         for script in SCRIPTS:
             transaction_id = None
@@ -108,6 +110,41 @@ def test_repeated_statement_has_one_identifier_that_commits(shared_cluster, retr
     assert [int(value) - int(ids[0][0]) for (value,) in ids] == list(range(5))
     query = f"SELECT writer, pg_xact_status(writer) FROM ids_{retry} ORDER BY writer"
     assert observer.execute_sql(query) == [(value, "committed") for (value,) in ids]
+
+
+def test_each_transaction_of_a_procedure_has_its_own_identifier(shared_cluster):
+    origin, observer, _ = shared_cluster.nodes
+    origin.execute_sql(
+        """CREATE PROCEDURE end_twice(OUT first xid8, OUT second xid8, OUT third xid8)
+           LANGUAGE plpgsql AS $$ BEGIN
+               first := pg_current_xact_id(); ROLLBACK;
+               second := pg_current_xact_id(); COMMIT;
+               third := pg_current_xact_id();
+           END $$"""
+    )
+    [ids] = origin.execute_sql("CALL end_twice(NULL, NULL, NULL)")
+    assert len(set(ids)) == 3
+    assert [get_status(observer, value) for value in ids] == ["aborted", "committed", "committed"]
+
+
+def test_canceled_commit_has_an_outcome(cluster):
+    origin, sequencer = cluster.find_follower(), cluster.find_sequencer()
+    origin.execute_sql(COUNTER)
+    connection, transaction_id = begin_increment(origin)
+    connection.execute("SET statement_timeout = 50")
+    others = [node for node in cluster.nodes if node is not origin]
+    for node in others:
+        node.send_signal(signal.SIGSTOP)
+    with pytest.raises(psycopg.Error) as error:
+        connection.execute("COMMIT")
+    for node in others:
+        node.send_signal(signal.SIGCONT)
+    outcome = wait_for_outcome([sequencer], transaction_id)
+    # A loaded machine may refuse the commit before it is submitted.
+    assert error.value.sqlstate == "08007" or outcome == "aborted"
+    cluster.wait_until_synced()
+    assert origin.execute_sql("SELECT n FROM counter") == [(int(outcome == "committed"),)]
+    connection.close()
 
 
 def test_unassigned_identifier_is_null_and_stays_usable(shared_cluster):
@@ -187,6 +224,12 @@ def test_counter_is_exact_under_kills(cluster):
     with concurrent.futures.ThreadPoolExecutor(len(clients)) as executor:
         futures = [executor.submit(run_client, *client) for client in clients]
         try:
+            wait_until(
+                lambda: any(
+                    node.get_metrics()["quorate_lock_transfers_total"] for node in cluster.nodes
+                ),
+                "a lock is transferred",
+            )
             for index in range(5):
                 min_count = len(outcomes) + 100
                 wait_until(lambda: len(outcomes) > min_count, "the clients progress")  # noqa: B023

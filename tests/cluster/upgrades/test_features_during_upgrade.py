@@ -49,6 +49,8 @@ NEW_STATEMENTS = [
     "CREATE TABLE events (id int) WITH (ttl = '1 day', skip_expiry = feed)",
     "ALTER TABLE items REPLICA IDENTITY FULL",
     "SELECT pg_create_logical_replication_slot('slot', 'test_decoding')",
+    "SELECT pg_current_xact_id()",
+    "CREATE TABLE writers (id xid8)",
     "NOTIFY channel",
     "SELECT pg_notify('channel', 'payload')",
 ]

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "runtime/fiber.h"
+#include "sql/catalog/version_requirements.h"
 #include "sql/session/engine/engine_state.h"
 
 namespace quorate::sql {
@@ -14,6 +15,8 @@ constexpr Duration reservation_poll_interval = std::chrono::milliseconds(1);
 
 TransactionId TransactionIdRegistry::assign_id(const Transaction& transaction,
                                                TransactionClient& client) {
+  require_cluster_version(transaction.get_cluster_version(), ClusterVersion::v6,
+                          "a transaction identifier");
   while (true) {
     const WallTime min_expiry = transaction.estimate_lifetime_start() + outcome_retention;
     std::unique_lock lock(mutex_);
