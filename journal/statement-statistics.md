@@ -29,3 +29,8 @@ Only the last option was built, so there are no figures for the others.
 A ring of all events would cover half a second of a row with 20,000 conflicts a second. With one event per key and second, 10,000 events cover 2.8 hours of one hot row, and at least 10 minutes.
 
 A conflict names no winner: the log has the winning entry, but not its session.
+
+## Cost
+
+Two single nodes ran `evening-sort` side by side, at 5,000 writes a second with 300 connections, on a machine at load 100 to 130. Four runs of 10 s took
+178, 201, 196 and 207 us of processor time per commit before, and 178, 195, 193 and 190 us with the statistics, slot retention and transaction identifiers. The noise would hide a cost of about 5%. A quiet machine has not been measured.

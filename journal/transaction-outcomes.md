@@ -34,3 +34,7 @@ Only the last option of each table was built, so there are no figures for the ot
 - **Compiled requests** accept only listed volatile functions, so they never have an identifier.
 - **Read-only transactions.** Debezium takes an identifier in a serializable snapshot that runs beside writers. A record in that transaction would have its reads certified, so it commits separately, afterwards.
 - **Reruns.** An implicit transaction is rolled back before the session knows whether it runs again. Its identifier stays active until the next transaction or the end of the request.
+
+## Checks
+
+Without the certification of the other record, a paused node's block committed after `aborted`. Without that of the deadline, a block committed after NULL. One test fails for each.

@@ -80,6 +80,13 @@ def test_calls_of_all_nodes_include_their_commits(shared_cluster, compilation, i
     assert sum(time for _, time in totals) > row.commit_time
 
 
+@pytest.mark.parametrize("view", ["pg_stat_activity", "quorate.sessions"])
+def test_session_shows_the_id_of_its_statement(shared_cluster, view):
+    query = f"SELECT query_id FROM {view} WHERE pid = pg_backend_pid()"
+    [(query_id,)] = shared_cluster.nodes[0].execute_sql(query)
+    assert query_id == get_statistics(shared_cluster.nodes[1], query).query_id
+
+
 def test_percentiles_separate_rare_slow_calls(shared_cluster):
     node = shared_cluster.nodes[0]
     with node.open_connection() as connection:

@@ -49,14 +49,17 @@ const FunctionRegistry& get_function_registry() {
 }  // namespace
 
 SessionFeatures make_session_features(const EngineOptions& options) {
+  // The order determines their OIDs, so a new view goes last.
   std::vector<Relation> tables = make_session_views();
   add_activity_views(tables);
-  add_statement_views(tables);
+  tables.push_back(make_node_statements_view());
   tables.insert(tables.end(), options.virtual_tables.begin(), options.virtual_tables.end());
   add_feed_views(tables);
   tables.push_back(make_audit_events_view());
   add_access_views(tables);
   tables.push_back(make_second_passwords_view());
+  tables.push_back(make_cluster_statements_view());
+  tables.push_back(make_contention_view());
   return {get_function_registry(), create_routine_runner, std::move(tables)};
 }
 

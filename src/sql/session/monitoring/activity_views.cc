@@ -94,12 +94,18 @@ std::vector<Value> make_activity_row(const SessionSummary& summary) {
           make_text("client backend")};
 }
 
+Value make_query_id(const SessionActivity& activity) {
+  return activity.query_id != 0 ? make_count(activity.query_id) : Value();
+}
+
 void list_node_sessions(StatementContext& context, RowSink emit_row) {
   for (const auto& record :
        get_session(context).environment.get_engine().sessions.list_sessions()) {
     if (can_monitor_role(*context.catalog, context.role_oid, record->role_oid)) {
-      std::vector<Value> row = make_activity_row(summarize_session(*record));
-      row.push_back(make_client_address(record->client_address));
+      const SessionSummary summary = summarize_session(*record);
+      std::vector<Value> row = make_activity_row(summary);
+      row.insert(row.end(),
+                 {make_client_address(record->client_address), make_query_id(summary.activity)});
       emit_row(row);
     }
   }
@@ -112,12 +118,12 @@ void list_cluster_sessions(StatementContext& context, RowSink emit_row) {
         if (can_monitor_role(*context.catalog, context.role_oid, summary.role_oid)) {
           const SessionActivity& activity = summary.activity;
           std::vector<Value> row = make_activity_row(summary);
-          row.insert(
-              row.end(),
-              {make_count(activity.statement_count), make_count(activity.error_count),
-               make_count(activity.conflict_count),
-               Value::from_interval({activity.busy_duration.count()}), make_text(node_name),
-               make_text(summary.authentication), make_nullable_text(summary.certificate_subject)});
+          row.insert(row.end(),
+                     {make_count(activity.statement_count), make_count(activity.error_count),
+                      make_count(activity.conflict_count),
+                      Value::from_interval({activity.busy_duration.count()}), make_text(node_name),
+                      make_text(summary.authentication),
+                      make_nullable_text(summary.certificate_subject), make_query_id(activity)});
           emit_row(row);
         }
       });
@@ -147,6 +153,7 @@ void add_activity_views(std::vector<Relation>& tables) {
   // The column of type text remains for the definitions of release 0.3.
   std::vector<RecordField> activity_columns = list_activity_columns();
   activity_columns.push_back({"client_addr", types::inet});
+  activity_columns.push_back({"query_id", types::int8});
   tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_activity", activity_columns,
                                       list_node_sessions));
   tables.push_back(make_virtual_table(
@@ -160,7 +167,8 @@ void add_activity_views(std::vector<Relation>& tables) {
                                                  {"busy_time", types::interval},
                                                  {"node", types::text},
                                                  {"authentication", types::text},
-                                                 {"client_dn", types::text}});
+                                                 {"client_dn", types::text},
+                                                 {"query_id", types::int8}});
   tables.push_back(
       make_virtual_table(quorate_schema_oid, "sessions", session_columns, list_cluster_sessions));
 }

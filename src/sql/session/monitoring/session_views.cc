@@ -204,21 +204,24 @@ std::vector<Relation> make_session_views() {
                           {"key", types::text},
                           {"conflict_count", types::int8}},
                          list_conflicting_keys),
-      make_virtual_table(quorate_schema_oid, "contention_events",
-                         {{"time", types::timestamptz},
-                          {"node", types::text},
-                          {"kind", types::text},
-                          {"table_name", types::name},
-                          {"index_name", types::name},
-                          {"key", types::text},
-                          {"waiter_pid", types::int4},
-                          {"waiter_query_id", types::int8},
-                          {"blocker_pid", types::int4},
-                          {"blocker_query_id", types::int8},
-                          {"duration", types::interval}},
-                         list_contention_events),
       make_locks_view(),
   };
+}
+
+Relation make_contention_view() {
+  return make_virtual_table(quorate_schema_oid, "contention_events",
+                            {{"time", types::timestamptz},
+                             {"node", types::text},
+                             {"kind", types::text},
+                             {"table_name", types::name},
+                             {"index_name", types::name},
+                             {"key", types::text},
+                             {"waiter_pid", types::int4},
+                             {"waiter_query_id", types::int8},
+                             {"blocker_pid", types::int4},
+                             {"blocker_query_id", types::int8},
+                             {"duration", types::interval}},
+                            list_contention_events);
 }
 
 }  // namespace quorate::sql

@@ -105,7 +105,7 @@ void visit_tokens(std::string_view text, const auto& visit) {
 // Durations below 8 microseconds have a bucket each.
 std::size_t get_bucket_index(Duration duration) {
   const auto count = static_cast<std::uint64_t>(std::max<Duration::rep>(duration.count(), 0));
-  const auto shift = static_cast<unsigned>(std::max<int>(std::bit_width(count), 3) - 3);
+  const auto shift = static_cast<unsigned>(std::bit_width(count >> 3U));
   return std::size_t{4} * shift + (count >> shift);
 }
 

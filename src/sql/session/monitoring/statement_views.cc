@@ -95,21 +95,24 @@ std::vector<StatementEntry> list_slowest_statements(Engine::State& engine, std::
   return entries;
 }
 
-void add_statement_views(std::vector<Relation>& tables) {
-  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_statements",
-                                      {{"userid", types::oid},
-                                       {"dbid", types::oid},
-                                       {"toplevel", types::boolean},
-                                       {"queryid", types::int8},
-                                       {"query", types::text},
-                                       {"calls", types::int8},
-                                       {"total_exec_time", types::float8},
-                                       {"min_exec_time", types::float8},
-                                       {"max_exec_time", types::float8},
-                                       {"mean_exec_time", types::float8},
-                                       {"stddev_exec_time", types::float8},
-                                       {"rows", types::int8}},
-                                      list_node_totals));
+Relation make_node_statements_view() {
+  return make_virtual_table(pg_catalog_schema_oid, "pg_stat_statements",
+                            {{"userid", types::oid},
+                             {"dbid", types::oid},
+                             {"toplevel", types::boolean},
+                             {"queryid", types::int8},
+                             {"query", types::text},
+                             {"calls", types::int8},
+                             {"total_exec_time", types::float8},
+                             {"min_exec_time", types::float8},
+                             {"max_exec_time", types::float8},
+                             {"mean_exec_time", types::float8},
+                             {"stddev_exec_time", types::float8},
+                             {"rows", types::int8}},
+                            list_node_totals);
+}
+
+Relation make_cluster_statements_view() {
   std::vector<RecordField> columns{
       {"role_name", types::name},   {"database_name", types::name}, {"query_id", types::int8},
       {"query", types::text},       {"call_count", types::int8},    {"error_count", types::int8},
@@ -118,8 +121,8 @@ void add_statement_views(std::vector<Relation>& tables) {
   for (const WaitStage& stage : wait_stages) {
     columns.push_back({fmt::format("{}_time", stage.name), types::float8});
   }
-  tables.push_back(
-      make_virtual_table(quorate_schema_oid, "statement_statistics", columns, list_cluster_totals));
+  return make_virtual_table(quorate_schema_oid, "statement_statistics", columns,
+                            list_cluster_totals);
 }
 
 }  // namespace quorate::sql

@@ -20,7 +20,9 @@ struct StatementEntry {
 // Those that have taken the most time on this node, in descending order. Thread-safe.
 [[nodiscard]] std::vector<StatementEntry> list_slowest_statements(Engine::State& engine,
                                                                   std::size_t max_count);
-// pg_stat_statements and quorate.statement_statistics.
-void add_statement_views(std::vector<Relation>& tables);
+// pg_stat_statements.
+[[nodiscard]] Relation make_node_statements_view();
+// quorate.statement_statistics.
+[[nodiscard]] Relation make_cluster_statements_view();
 
 }  // namespace quorate::sql

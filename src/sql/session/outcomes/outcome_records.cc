@@ -35,9 +35,10 @@ bool try_commit_internally(Transaction& transaction) {
     transaction.commit();
     return true;
   } catch (const ConflictError&) {
+    throw_if_interrupted(transaction.get_client());
   } catch (const CommitOutcomeUnknownError&) {
+    throw_if_interrupted(transaction.get_client());
   }
-  throw_if_interrupted(transaction.get_client());
   return false;
 }
 
