@@ -180,6 +180,36 @@ def test_conflicts_on_one_key_are_recorded_once_a_second(shared_cluster):
     assert key == "(secret)" and event_count <= seconds + 2
 
 
+@pytest.mark.parametrize(
+    ("statement", "table_name"),
+    [
+        ("SELECT pg_advisory_xact_lock(7)", None),
+        ("LOCK TABLE whole", "whole"),
+        ("UPDATE long_keys SET n = 1", "long_keys"),
+    ],
+)
+def test_wait_for_no_single_short_key_has_no_key(shared_cluster, statement, table_name):
+    node = shared_cluster.nodes[2]
+    if table_name:
+        create_table(shared_cluster, table_name)
+        node.execute_sql(f"UPDATE {table_name} SET id = repeat('x', 300)")
+    with (
+        concurrent.futures.ThreadPoolExecutor() as executor,
+        node.open_connection() as waiter,
+        node.open_connection() as holder,
+    ):
+        holder.execute(f"{BEGIN}; {statement}")
+        future = executor.submit(waiter.execute, f"{BEGIN}; {statement}; COMMIT")
+        query = """SELECT table_name, key, blocker_pid FROM quorate.contention_events
+                   WHERE waiter_pid = %s"""
+        events = wait_until(
+            lambda: node.execute_sql(query, [waiter.info.backend_pid]), "the wait is recorded"
+        )
+        holder.execute("COMMIT")
+        future.result()
+        assert events == [(table_name, None, holder.info.backend_pid)]
+
+
 def test_views_respect_privileges_and_policies(shared_cluster):
     node = shared_cluster.nodes[0]
     create_table(shared_cluster, "guarded")

@@ -115,6 +115,14 @@ std::string format_key(std::string_view key, const Index& index, const Evaluatio
   return fmt::format("({})", text);
 }
 
+// NULL for what is no whole key, such as a token's entry or the bound of a range.
+Value make_key_text(std::string_view key, const Index& index,
+                    const EvaluationContext& context) try {
+  return index.token_method.empty() ? make_text(format_key(key, index, context)) : Value();
+} catch (const DecodeError&) {
+  return {};
+}
+
 void list_conflicting_keys(StatementContext& context, RowSink emit_row) {
   const Catalog& catalog = *context.catalog;
   const TransactionManager& manager =
@@ -124,7 +132,7 @@ void list_conflicting_keys(StatementContext& context, RowSink emit_row) {
     const KeyOwner owner = find_key_owner(catalog, key);
     if (owner.table != nullptr && can_read_relation(catalog, context.role_oid, *owner.table)) {
       emit_row(std::array{make_text(owner.table->name), make_text(owner.index->name),
-                          make_text(format_key(key, *owner.index, *context.evaluation)),
+                          make_key_text(key, *owner.index, *context.evaluation),
                           make_count(entry.conflict_count)});
     }
   }
@@ -157,7 +165,7 @@ void list_contention_events(StatementContext& context, RowSink emit_row) {
           make_text(event.is_conflict ? "conflict" : "lock"),
           owner.table != nullptr ? make_text(owner.table->name) : Value(),
           owner.index != nullptr ? make_text(owner.index->name) : Value(),
-          shows_key ? make_text(format_key(key, *owner.index, *context.evaluation)) : Value(),
+          shows_key ? make_key_text(key, *owner.index, *context.evaluation) : Value(),
           Value::from_integer(event.waiter.process_id), make_query_id(event.waiter),
           event.blocker.process_id != 0 ? Value::from_integer(event.blocker.process_id) : Value(),
           make_query_id(event.blocker), Value::from_interval({event.duration.count()})});
