@@ -15,7 +15,7 @@ needed no change. The first plan was a test for the new kind in each of their te
 |---|---|
 | A replay on the sequencer | A record's key has its command's number. The origin renumbers the retained records among the replayed commands, and the sequencer merges both lists. The request format is unchanged |
 | A local replay | It replaces the values of the replayed commands' records, and is declined if their number differs |
-| A staged commit | Its records go to the log in fragments, whose entries it lists. A reader goes back for them, so it buffers no undecided transaction, and a slot needs no restart position |
+| A staged commit | Its records go to the log in fragments, whose entries it lists. A reader goes back for them, so it buffers no undecided transaction |
 | Bulk `COPY` | Not used for a published table |
 
 ## The schema at the time of a change
@@ -59,6 +59,10 @@ At first a slot pinned nothing, because the log is kept up to a size anyway. But
 | One pin, for the oldest slot | When that slot exceeds the limit, either all are lost or a dead one fills the limit for ever |
 | **Each eviction pass reads the slots from the storage, and keeps those that fit** | One short scan per pass, once the log has half of its retention. No state |
 
+Wrong guess: that a slot needs the log only from its confirmed position. A staged commit's records precede its entry, and a consumer can confirm the commits between them.
+Debezium also takes a stored LSN below `restart_lsn` as lost, which such a change has. So a slot has a restart position after all. The undecided fragments are rows, so a snapshot shows
+the earliest one. A confirmation stores that bound, and a later one that has reached the snapshot makes it the restart position. It thus trails a lagging consumer by up to that lag again.
+
 The limit is lowered to what leaves the disk's reserve, so one rule covers both. Admission counts that log as free space.
 The default is half of the disk: without a limit, a forgotten slot would take the room of sorts and snapshots.
 
@@ -70,7 +74,7 @@ gets a delete, which the sender derives and the log does not hold.
 
 ## Connectors
 
-Debezium and Airbyte could not be installed, so their queries were taken from their sources. Debezium lacked only `pg_current_xact_id()` and `xid8`.
+Debezium and Airbyte could not be installed, so their queries were taken from their sources. Debezium lacked `pg_current_xact_id()`, `xid8` and a true `restart_lsn`.
 Airbyte's first copy asks for `block_size` and `pg_relation_filenode`, reads `ctid` in ranges of pages, and stores one to resume. Rows have no address that could support that, and answering only its first queries would move the error, so all give 0A000.
 
 ## Applying

@@ -58,7 +58,7 @@ struct ReplicaOptions {
   std::optional<std::uint64_t> log_retention_byte_count;
   // See choose_slot_retention().
   std::optional<std::uint64_t> max_slot_retention_byte_count;
-  // For each replication slot in the storage, the last entry that it no longer needs. May block.
+  // The replication slots in the storage need the entries after each of these. May block.
   std::function<std::vector<SequenceNumber>()> list_slot_positions;
   // Of log eviction, and of measuring the node's load.
   Duration maintenance_interval = std::chrono::milliseconds(25);

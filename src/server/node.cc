@@ -425,7 +425,8 @@ std::vector<SequenceNumber> Node::list_slot_positions() const {
     // A temporary slot's row outlasts a session whose node has failed.
     if (!slot.is_temporary &&
         slot.history_id == get_history_id(decode_applied_view(storage.get_applied_state()))) {
-      positions.push_back(slot.confirmed_entry);
+      // restart_entry is only a lower bound, so the slot may continue without it.
+      positions.insert(positions.end(), {slot.restart_entry, slot.confirmed_entry});
     }
   }
   return positions;

@@ -3,6 +3,7 @@
 #include "common/random.h"
 #include "locking/lock_queues.h"
 #include "sql/feed/wire_fields.h"
+#include "storage/staged_mutations.h"
 
 namespace quorate::sql {
 namespace {
@@ -25,6 +26,22 @@ void validate_slot_name(std::string_view name) {
 }
 
 }  // namespace
+
+// A staged commit sends its rows before its change records, so its first fragment precedes them.
+RestartPosition find_restart_position(Transaction& transaction) {
+  const SequenceNumber snapshot_entry = transaction.get_snapshot_sequence_number();
+  RestartPosition position{snapshot_entry, snapshot_entry};
+  // fragment_key_prefix and the 16 digits of a stage_id.
+  constexpr std::size_t stage_prefix_size = 17;
+  for (std::string begin(1, fragment_key_prefix);;) {
+    Cursor cursor = transaction.scan({begin}, ScanDirection::forward, {ReadIntent::uncertified});
+    if (!cursor.next()) {
+      return position;
+    }
+    position.restart_entry = std::min(position.restart_entry, cursor.get_sequence_number() - 1);
+    begin = get_prefix_end(cursor.get_key().substr(0, stage_prefix_size));
+  }
+}
 
 std::vector<ReplicationSlot> read_slots(Transaction& transaction) {
   std::vector<ReplicationSlot> slots;
@@ -167,6 +184,10 @@ void AcquiredSlot::confirm_entry(SequenceNumber entry) {
   commit_edit(nullptr, [&](Transaction& transaction) {
     ReplicationSlot stored = read_slot(transaction, slot_.name).value_or(ReplicationSlot{});
     if (stored.id == slot_.id && std::exchange(stored.confirmed_entry, entry) < entry) {
+      if (entry >= stored.next_restart.snapshot_entry) {
+        stored.restart_entry = std::max(stored.restart_entry, stored.next_restart.restart_entry);
+        stored.next_restart = find_restart_position(transaction);
+      }
       transaction.put(key_, encode(stored));
     }
   });

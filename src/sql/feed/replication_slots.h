@@ -14,6 +14,15 @@ inline constexpr std::size_t max_replication_slot_count = 256;
 // The other one is pgoutput.
 inline constexpr std::string_view test_decoding_plugin = "test_decoding";
 
+// No commit after snapshot_entry has a change in restart_entry or before it.
+struct RestartPosition {
+  SequenceNumber snapshot_entry;
+  SequenceNumber restart_entry;
+};
+
+// For the snapshot of `transaction`.
+[[nodiscard]] RestartPosition find_restart_position(Transaction& transaction);
+
 struct ReplicationSlot {
   std::string name;
   Oid database_oid = 0;
@@ -25,9 +34,15 @@ struct ReplicationSlot {
   // It then exists only while its lock is held.
   bool is_temporary = false;
   std::string plugin;
+  // The commits after confirmed_entry have no change in this entry or before it. A staged commit
+  // has its changes in earlier entries than its own.
+  SequenceNumber restart_entry;
+  // Becomes restart_entry once confirmed_entry has reached its snapshot_entry.
+  RestartPosition next_restart;
 
   void serialize(auto& archive) {
-    archive(name, database_oid, id, history_id, confirmed_entry, is_temporary, plugin);
+    archive(name, database_oid, id, history_id, confirmed_entry, is_temporary, plugin,
+            restart_entry, next_restart.snapshot_entry, next_restart.restart_entry);
   }
 };
 

@@ -13,8 +13,8 @@ import org.postgresql.replication.PGReplicationStream;
  * Resumes as Debezium does: it stores and confirms the LSN of its last message, even within a
  * transaction, starts the next stream there, and skips messages until it meets that LSN again.
  *
- * <p>Each input line has a JDBC URL and a row count. The consumer prints the first column of that
- * many inserted rows on one line, and leaves the stream open.
+ * <p>Each input line has a JDBC URL and a row count. The consumer prints its LSN and the first
+ * column of that many inserted rows on one line, and leaves the stream open.
  */
 public class ResumingConsumer {
   private record Message(char type, LogSequenceNumber lsn, String key) {}
@@ -82,7 +82,7 @@ public class ResumingConsumer {
       stream.setFlushedLSN(storedLsn);
       stream.setAppliedLSN(storedLsn);
       stream.forceUpdateStatus();
-      System.out.println(String.join(" ", keys));
+      System.out.println(storedLsn.asString() + " " + String.join(" ", keys));
     }
   }
 }

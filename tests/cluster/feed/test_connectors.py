@@ -60,8 +60,13 @@ def test_jdbc_consumer_resumes_within_a_large_transaction_across_failovers(clust
                 f"{url}?user=admin&password={ADMIN_PASSWORD}&socketTimeout=60 "
                 f"{end_index - len(keys)}\n"
             )
-            keys += consumer.stdout.readline().split()
+            stored_lsn, *new_keys = consumer.stdout.readline().split()
+            keys += new_keys
             assert keys == expected_keys[:end_index]
+            # Otherwise Debezium takes its position as lost.
+            query = """SELECT restart_lsn <= %s::pg_lsn FROM pg_replication_slots
+                       WHERE slot_name = 'slot'"""
+            assert node.execute_sql(query, [stored_lsn]) == [(True,)]
             node.kill_process()
             cluster.find_sequencer()
             cluster.start_nodes()

@@ -1,5 +1,6 @@
 """A slot keeps the log that it needs, up to max_slot_retention_size."""
 
+import concurrent.futures
 import os
 
 import psycopg
@@ -64,8 +65,38 @@ def test_slot_retains_its_log_across_restarts_until_it_exceeds_the_limit(create_
     assert consume_keys(node, "second") == ["2"]
 
     first_entry = get_first_retained_entry(node)
-    node.execute_sql("SELECT pg_replication_slot_advance('second', pg_current_wal_lsn())")
-    wait_until(lambda: get_first_retained_entry(node) > first_entry, "the log shrinks")
+
+    def has_log_shrunk():
+        node.execute_sql("SELECT pg_replication_slot_advance('second', pg_current_wal_lsn())")
+        return get_first_retained_entry(node) > first_entry
+
+    wait_until(has_log_shrunk, "the log shrinks")
+
+
+@pytest.mark.resource_intensive
+def test_slot_retains_the_changes_that_precede_its_confirmed_position(create_cluster):
+    cluster, node = start_node(create_cluster, "1GiB")
+    node.execute_sql("ALTER TABLE items ADD note text")
+    node.execute_sql("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')")
+    # Its change records fill more than a segment of the log before its commit.
+    row_count = 100_000
+    insertion = f"INSERT INTO items SELECT generate_series(1, {row_count}), repeat('x', 1000)"
+    advance = "SELECT pg_replication_slot_advance('slot', %s::pg_lsn)"
+    with concurrent.futures.ThreadPoolExecutor() as executor, node.open_connection() as connection:
+        future = executor.submit(node.execute_sql, insertion)
+        while not future.done():
+            [(lsn,)] = connection.execute("SELECT pg_current_wal_lsn()")
+            if not connection.execute("SELECT 1 FROM items WHERE id = 1").fetchall():
+                connection.execute(advance, [lsn])
+        future.result()
+    append_log(cluster, node, 68 * MEBIBYTE)
+    assert len(consume_keys(node, "slot")) == row_count
+
+    def has_log_shrunk():
+        node.execute_sql("SELECT pg_replication_slot_advance('slot', pg_current_wal_lsn())")
+        return node.get_status()["log_byte_count"] < 150 * MEBIBYTE
+
+    wait_until(has_log_shrunk, "the log shrinks")
 
 
 @pytest.mark.resource_intensive

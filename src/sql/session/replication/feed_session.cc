@@ -72,11 +72,17 @@ void FeedSession::create_slot(const std::string& name, std::string_view plugin, 
     create_slot_publication(engine.schema_service, database_oid, name, session.monitor);
     session.transaction.follow_separate_commit();
   }
+  // It must not follow the slot's own snapshot.
+  const SequenceNumber restart_entry = [&] {
+    Transaction transaction = engine.transaction_manager.begin({.client = &session.monitor});
+    return find_restart_position(transaction).restart_entry;
+  }();
   slot->create_slot({.database_oid = database_oid,
                      .history_id = engine.options.get_log_status().history_id,
                      .confirmed_entry = take_snapshot(),
                      .is_temporary = is_temporary,
-                     .plugin = std::string(plugin)});
+                     .plugin = std::string(plugin),
+                     .restart_entry = restart_entry});
   if (is_temporary) {
     temporary_slots.emplace(name, std::move(slot));
   }

@@ -54,11 +54,12 @@ void list_slots(StatementContext& context, RowConsumer emit_row) {
         safe_size = std::max(safe_size, estimate_safe_size(slot, peer.log, manager));
       }
     }
-    const Value lsn = make_log_position(get_end_lsn(slot.confirmed_entry));
     emit_cells(emit_row,
                {slot.name, slot.plugin, "logical", slot.database_oid,
                 make_nullable_text(database != nullptr ? database->name : ""), slot.is_temporary,
-                is_active, is_active ? std::optional(users.at(slot.name)) : std::nullopt, lsn, lsn,
+                is_active, is_active ? std::optional(users.at(slot.name)) : std::nullopt,
+                make_log_position(get_end_lsn(slot.restart_entry)),
+                make_log_position(get_end_lsn(slot.confirmed_entry)),
                 safe_size ? "reserved" : "lost", safe_size, false});
   }
 }
