@@ -21,6 +21,7 @@
 #include "server/upgrade_check.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/feed/replication_slots.h"
 
 namespace quorate {
 namespace {
@@ -28,6 +29,10 @@ namespace {
 constexpr std::string_view status_page =
 #include "status_page.inc"
     ;
+
+std::uint64_t get_history_id(const View& view) {
+  return view.cluster_id.value + view.history_epoch.value;
+}
 
 }  // namespace
 
@@ -156,6 +161,8 @@ ReplicaOptions Node::make_replica_options() const {
                          .nodes = configuration_.get_descriptors(),
                          .random_seed = generate_random_id(),
                          .log_retention_byte_count = node_.settings.log_retention_size,
+                         .max_slot_retention_byte_count = node_.settings.max_slot_retention_size,
+                         .list_slot_positions = [this] { return list_slot_positions(); },
                          .transfer_bytes_per_second = node_.settings.transfer_rate_limit};
   options.timestamp_freeze = {.trigger_key = sql::make_descriptor_key(sql::catalog_header_oid),
                               .release_key = std::string(sql::upgrade_prepared_key)};
@@ -184,7 +191,8 @@ void Node::open_replica() {
                       format_address(node_.peer_address)},
        .credentials = credentials_,
        .admin_handler = handle_admin_request,
-       .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit())},
+       .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit()),
+       .listen_address = format_address(node_.peer_listen_address)},
       protocol_thread_));
 
   ReplicaHooks hooks;
@@ -244,17 +252,7 @@ void Node::start_services() {
       .node_name = node_.name,
       .call_peers = std::bind_front(&PeerCalls::call_peers, peer_calls_.get()),
       .get_node_index = [this] { return get_node_index(); },
-      .get_log_status =
-          [this] {
-            const View view = replica_->get_status().view;
-            const Log& log = data_directory_.get_log();
-            const std::uint64_t storage_size =
-                data_directory_.get_storage().get_statistics().disk_byte_count;
-            return sql::LogStatus{
-                view.cluster_id.value + view.history_epoch.value,
-                log.get_base_position().sequence_number, log.get_size(),
-                choose_log_retention(node_.settings.log_retention_size, storage_size)};
-          },
+      .get_log_status = [this] { return get_log_status(); },
       .plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
       .query_memory_size = resources_.get_query_memory(),
       // Storage gives up cache memory before a statement is refused.
@@ -403,6 +401,37 @@ std::int32_t Node::get_node_index() const {
       configuration_.nodes.begin());
 }
 
+sql::LogStatus Node::get_log_status() const {
+  const Log& log = data_directory_.get_log();
+  const Storage& storage = data_directory_.get_storage();
+  const std::uint64_t storage_size = storage.get_statistics().disk_byte_count;
+  const DiskSpace space = log.get_disk_space().value_or(DiskSpace{});
+  const bool shares_disk =
+      storage.get_disk_space().value_or(space).file_system_id == space.file_system_id;
+  const DiskUsage usage{space, log.get_size(), shares_disk ? storage_size : 0};
+  const EvictionPlan plan = plan_eviction(
+      {choose_log_retention(node_.settings.log_retention_size, storage_size)}, std::nullopt, usage);
+  return {get_history_id(replica_->get_status().view), log.get_base_position().sequence_number,
+          usage.log_size,
+          std::max(plan.retention_byte_count,
+                   choose_slot_retention(node_.settings.max_slot_retention_size, usage))};
+}
+
+// Eviction begins before the node is synced, so this uses neither a transaction nor the replica.
+std::vector<SequenceNumber> Node::list_slot_positions() const {
+  const Storage& storage = data_directory_.get_storage();
+  std::vector<SequenceNumber> positions;
+  for (const sql::ReplicationSlot& slot : sql::read_slots(*storage.get_snapshot())) {
+    // A temporary slot's row outlasts a session whose node has failed.
+    if (!slot.is_temporary &&
+        slot.history_id == get_history_id(decode_applied_view(storage.get_applied_state()))) {
+      // restart_entry is only a lower bound, so the slot may continue without it.
+      positions.insert(positions.end(), {slot.restart_entry, slot.confirmed_entry});
+    }
+  }
+  return positions;
+}
+
 NodeReport Node::collect_report() const {
   return {.cluster_name = configuration_.cluster_name,
           .node = node_.to_descriptor(),
@@ -421,7 +450,8 @@ NodeReport Node::collect_report() const {
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget,
           .is_drained = drain_controller_->is_draining(),
-          .is_degraded = degradation_monitor_->is_degraded()};
+          .is_degraded = degradation_monitor_->is_degraded(),
+          .peer_health = degradation_monitor_->list_peer_health()};
 }
 
 HttpResponse Node::report_readiness(unsigned draining_status_code) const {
@@ -455,6 +485,9 @@ HttpResponse Node::handle_http_request(std::string_view path) const {
   if (path == "/status") {
     return {.content_type = "application/json", .body = format_status_json(collect_report())};
   }
+  if (path == "/statements") {
+    return {.content_type = "application/json", .body = format_statements_json(*engine_)};
+  }
   if (path == "/metrics") {
     return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
             .body = format_metrics(collect_report())};
@@ -463,7 +496,7 @@ HttpResponse Node::handle_http_request(std::string_view path) const {
     return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};
   }
   return {.status_code = 404,
-          .body = "expected /, /live, /ready, /balancer, /status or /metrics\n"};
+          .body = "expected /, /live, /ready, /balancer, /status, /statements or /metrics\n"};
 }
 
 }  // namespace quorate

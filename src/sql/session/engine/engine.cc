@@ -9,10 +9,14 @@
 #include "sql/session/engine/engine_state.h"
 #include "sql/session/monitoring/access_views.h"
 #include "sql/session/monitoring/activity_views.h"
+#include "sql/session/monitoring/contention_history.h"
 #include "sql/session/monitoring/password_view.h"
 #include "sql/session/monitoring/session_views.h"
+#include "sql/session/monitoring/statement_views.h"
 #include "sql/session/notifications/notification_commands.h"
 #include "sql/session/notifications/notification_hub.h"
+#include "sql/session/outcomes/outcome_functions.h"
+#include "sql/session/outcomes/transaction_ids.h"
 #include "sql/session/replay/statement_replayer.h"
 #include "sql/session/replication/feed_session.h"
 #include "sql/session/replication/feed_views.h"
@@ -36,6 +40,7 @@ const FunctionRegistry& get_function_registry() {
     result.add_definitions_since(ClusterVersion::v6, register_notification_functions);
     result.add_definitions_since(ClusterVersion::v6, register_publication_functions);
     result.add_definitions_since(ClusterVersion::v6, register_slot_functions);
+    result.add_definitions_since(ClusterVersion::v6, register_outcome_functions);
     return result;
   }();
   return registry;
@@ -44,13 +49,17 @@ const FunctionRegistry& get_function_registry() {
 }  // namespace
 
 SessionFeatures make_session_features(const EngineOptions& options) {
+  // The order determines their OIDs, so a new view goes last.
   std::vector<Relation> tables = make_session_views();
   add_activity_views(tables);
+  tables.push_back(make_node_statements_view());
   tables.insert(tables.end(), options.virtual_tables.begin(), options.virtual_tables.end());
   add_feed_views(tables);
   tables.push_back(make_audit_events_view());
   add_access_views(tables);
   tables.push_back(make_second_passwords_view());
+  tables.push_back(make_cluster_statements_view());
+  tables.push_back(make_contention_view());
   return {get_function_registry(), create_routine_runner, std::move(tables)};
 }
 
@@ -67,11 +76,14 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
   notification_hub = std::make_unique<NotificationHub>(manager);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
+  transaction_ids = std::make_unique<TransactionIdRegistry>(*this);
+  contention_history = std::make_unique<ContentionHistory>(*this);
   snapshots = std::make_unique<SnapshotRegistry>();
   subscription_supervisor = std::make_unique<SubscriptionSupervisor>(schema_service);
 }
 
 Engine::State::~State() {
+  contention_history.reset();
   subscription_supervisor.reset();
   schema_service.stop_change_supervisor();
   transaction_manager.set_replay_executor(nullptr);

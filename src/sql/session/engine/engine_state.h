@@ -19,10 +19,12 @@
 
 namespace quorate::sql {
 
+class ContentionHistory;
 class NotificationHub;
 class SnapshotRegistry;
 class StatementReplayer;
 class SubscriptionSupervisor;
+class TransactionIdRegistry;
 
 // What the sessions of one thread share, so that threads never write the same cache line.
 struct alignas(64) EngineShard {
@@ -75,6 +77,8 @@ struct Engine::State {
   std::unique_ptr<NotificationHub> notification_hub;
   std::unique_ptr<SnapshotRegistry> snapshots;
   std::unique_ptr<SubscriptionSupervisor> subscription_supervisor;
+  std::unique_ptr<TransactionIdRegistry> transaction_ids;
+  std::unique_ptr<ContentionHistory> contention_history;
 };
 
 }  // namespace quorate::sql

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 
 #include "sql/catalog/predefined_roles.h"
 #include "sql/session/monitoring/peer_requests.h"
@@ -95,12 +94,18 @@ std::vector<Value> make_activity_row(const SessionSummary& summary) {
           make_text("client backend")};
 }
 
+Value make_query_id(const SessionActivity& activity) {
+  return activity.query_id != 0 ? make_count(activity.query_id) : Value();
+}
+
 void list_node_sessions(StatementContext& context, RowSink emit_row) {
   for (const auto& record :
        get_session(context).environment.get_engine().sessions.list_sessions()) {
     if (can_monitor_role(*context.catalog, context.role_oid, record->role_oid)) {
-      std::vector<Value> row = make_activity_row(summarize_session(*record));
-      row.push_back(make_client_address(record->client_address));
+      const SessionSummary summary = summarize_session(*record);
+      std::vector<Value> row = make_activity_row(summary);
+      row.insert(row.end(),
+                 {make_client_address(record->client_address), make_query_id(summary.activity)});
       emit_row(row);
     }
   }
@@ -113,12 +118,12 @@ void list_cluster_sessions(StatementContext& context, RowSink emit_row) {
         if (can_monitor_role(*context.catalog, context.role_oid, summary.role_oid)) {
           const SessionActivity& activity = summary.activity;
           std::vector<Value> row = make_activity_row(summary);
-          row.insert(
-              row.end(),
-              {make_count(activity.statement_count), make_count(activity.error_count),
-               make_count(activity.conflict_count),
-               Value::from_interval({activity.busy_duration.count()}), make_text(node_name),
-               make_text(summary.authentication), make_nullable_text(summary.certificate_subject)});
+          row.insert(row.end(),
+                     {make_count(activity.statement_count), make_count(activity.error_count),
+                      make_count(activity.conflict_count),
+                      Value::from_interval({activity.busy_duration.count()}), make_text(node_name),
+                      make_text(summary.authentication),
+                      make_nullable_text(summary.certificate_subject), make_query_id(activity)});
           emit_row(row);
         }
       });
@@ -135,32 +140,6 @@ void list_session_encryption(StatementContext& context, RowSink emit_row) {
   }
 }
 
-void list_statement_totals(StatementContext& context, RowSink emit_row) {
-  std::map<StatementStatistics::Key, StatementTotals> entries;
-  for (EngineShard* shard : get_session(context).environment.get_engine().list_shards()) {
-    shard->statement_statistics.add_entries_to(entries);
-  }
-  const auto make_milliseconds = [](auto microseconds) {
-    return Value::from_double(static_cast<double>(microseconds) / 1000);
-  };
-  for (const auto& [key, totals] : entries) {
-    const auto [role_oid, database_oid, query_id] = key;
-    if (!can_monitor_role(*context.catalog, context.role_oid, role_oid)) {
-      continue;
-    }
-    const auto call_count = static_cast<double>(totals.call_count);
-    const double mean = static_cast<double>(totals.total_duration.count()) / call_count;
-    const double variance = std::max(totals.squared_duration_sum / call_count - mean * mean, 0.0);
-    emit_row(std::array{make_count(role_oid), make_count(database_oid), Value::from_bool(true),
-                        make_count(query_id), make_text(totals.query),
-                        make_count(totals.call_count),
-                        make_milliseconds(totals.total_duration.count()),
-                        make_milliseconds(totals.min_duration.count()),
-                        make_milliseconds(totals.max_duration.count()), make_milliseconds(mean),
-                        make_milliseconds(std::sqrt(variance)), make_count(totals.row_count)});
-  }
-}
-
 }  // namespace
 
 Value make_client_address(const std::string& client_address) {
@@ -174,6 +153,7 @@ void add_activity_views(std::vector<Relation>& tables) {
   // The column of type text remains for the definitions of release 0.3.
   std::vector<RecordField> activity_columns = list_activity_columns();
   activity_columns.push_back({"client_addr", types::inet});
+  activity_columns.push_back({"query_id", types::int8});
   tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_activity", activity_columns,
                                       list_node_sessions));
   tables.push_back(make_virtual_table(
@@ -187,23 +167,10 @@ void add_activity_views(std::vector<Relation>& tables) {
                                                  {"busy_time", types::interval},
                                                  {"node", types::text},
                                                  {"authentication", types::text},
-                                                 {"client_dn", types::text}});
+                                                 {"client_dn", types::text},
+                                                 {"query_id", types::int8}});
   tables.push_back(
       make_virtual_table(quorate_schema_oid, "sessions", session_columns, list_cluster_sessions));
-  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_statements",
-                                      {{"userid", types::oid},
-                                       {"dbid", types::oid},
-                                       {"toplevel", types::boolean},
-                                       {"queryid", types::int8},
-                                       {"query", types::text},
-                                       {"calls", types::int8},
-                                       {"total_exec_time", types::float8},
-                                       {"min_exec_time", types::float8},
-                                       {"max_exec_time", types::float8},
-                                       {"mean_exec_time", types::float8},
-                                       {"stddev_exec_time", types::float8},
-                                       {"rows", types::int8}},
-                                      list_statement_totals));
 }
 
 }  // namespace quorate::sql
