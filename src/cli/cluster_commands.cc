@@ -8,6 +8,7 @@
 #include <fmt/ranges.h>
 #include <openssl/rand.h>
 
+#include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
 #include "common/random.h"
 #include "group/quorum.h"
@@ -38,6 +39,23 @@ std::string describe_transfer(const NodeStatus& transfer) {
   return text;
 }
 
+std::string describe_role(const NodeStatus& status) {
+  if (!is_replica_status(status)) {
+    return status["is_sequencer"] == true ? "sequencer" : "-";
+  }
+  const NodeStatus& parent = status["tree"]["parent"];
+  return parent.is_null() ? "replica" : "replica of " + parent.get<std::string>();
+}
+
+void warn_about_refused_replicas(const std::vector<NodeStatus>& statuses) {
+  for (const NodeStatus& status : statuses) {
+    if (status.contains("tree") && !status["tree"]["refusal"].is_null()) {
+      fmt::print(stderr, "quorate: warning: replica {}: {}\n", status.value("name", ""),
+                 status["tree"].value("refusal", ""));
+    }
+  }
+}
+
 void warn_about_quorum_waits(const std::vector<NodeStatus>& statuses) {
   std::set<std::string> messages;
   for (const NodeStatus& status : statuses) {
@@ -56,6 +74,9 @@ void warn_about_differences(const Configuration& configuration, const NodeStatus
   for (const NodeStatus& node : status["nodes"]) {
     unmatched_nodes[node["name"]] = {node["name"], node["site"], node["peer_address"],
                                      node["weight"]};
+  }
+  for (const NodeStatus& node : status.value("replicas", NodeStatus::array())) {
+    unmatched_nodes[node["name"]] = {node["name"], node["site"], node["peer_address"], 0};
   }
   for (const NodeConfiguration& node : configuration.nodes) {
     const auto entry = unmatched_nodes.extract(node.name);
@@ -99,7 +120,7 @@ absl::Status check_node_list(const Configuration& configuration, const NodeStatu
     return absl::UnavailableError(status.value("error", ""));
   }
   std::set<std::string> expected_names;
-  for (const NodeConfiguration& node : configuration.nodes) {
+  for (const NodeDescriptor& node : configuration.get_descriptors()) {
     expected_names.insert(node.name);
   }
   const auto names = status.value("file_nodes", expected_names);
@@ -132,7 +153,7 @@ void create_credentials(const Configuration& configuration) {
     host_names.insert({node.peer_address.host, node.sql_address.host, "localhost"});
     host_names.erase("0.0.0.0");
     host_names.erase("::");
-    requests.push_back({node.name, {host_names.begin(), host_names.end()}});
+    requests.push_back({node.name, {host_names.begin(), host_names.end()}, node.is_replica});
   }
   const std::vector<std::filesystem::path> paths = require_value(create_certificates(
       configuration.credentials_directory, configuration.cluster_name, requests));
@@ -175,12 +196,12 @@ void print_failure_tolerance(const Configuration& configuration) {
     rows.push_back({fmt::format("{} {}", kind, value), has_quorum ? "continue" : "STOP"});
   };
   std::set<std::string> sites;
-  for (const NodeConfiguration& node : configuration.nodes) {
+  for (const NodeDescriptor& node : configuration.get_descriptors()) {
     if (sites.insert(node.site).second) {
       add_row("site", &NodeDescriptor::site, node.site);
     }
   }
-  for (const NodeConfiguration& node : configuration.nodes) {
+  for (const NodeDescriptor& node : configuration.get_descriptors()) {
     add_row("node", &NodeDescriptor::name, node.name);
   }
   print_table(rows);
@@ -205,7 +226,8 @@ std::string generate_password() {
 
 void initialize_cluster(const Configuration& configuration, const std::string& admin_password) {
   ClusterClient client(configuration);
-  const std::string& first_name = configuration.nodes.front().name;
+  const std::vector<NodeDescriptor> voters = configuration.get_descriptors();
+  const std::string& first_name = voters.front().name;
   absl::StatusOr<SequenceNumber> result;
   const auto try_initialization = [&] {
     const absl::Status status = check_node_list(configuration, client.fetch_status(first_name));
@@ -219,11 +241,19 @@ void initialize_cluster(const Configuration& configuration, const std::string& a
     wait_until(initialization_timeout, try_initialization);
   }
   require_ok(result.status());
-  for (const NodeConfiguration& node : configuration.nodes) {
+  for (const NodeDescriptor& node : voters) {
     wait_for_password(client, node.name, *result);
   }
-  fmt::print("Initialized cluster {} with {} nodes\n", configuration.cluster_name,
-             configuration.nodes.size());
+  fmt::print("Initialized cluster {} with {} nodes\n", configuration.cluster_name, voters.size());
+  // Only warns, as wait_for_password() does.
+  for (const NodeDescriptor& replica : configuration.get_replica_descriptors()) {
+    if (const auto change = change_replica(client, {.node = replica}); change.ok()) {
+      fmt::print("Registered replica {}\n", replica.name);
+    } else {
+      fmt::print(stderr, "quorate: warning: run `quorate node add --node {}`: {}\n", replica.name,
+                 get_message(change.status()));
+    }
+  }
 }
 
 void reset_admin_password(const Configuration& configuration, const std::string& admin_password) {
@@ -266,7 +296,7 @@ bool print_status(const Configuration& configuration, bool is_json) {
     row.back() += status.value("is_degraded", false) ? ", degraded" : "";
     const std::uint64_t applied = status["applied_sequence_number"];
     row.insert(row.end(),
-               {status["is_sequencer"] == true ? "sequencer" : "-", status["view_id"].dump(),
+               {describe_role(status), status["view_id"].dump(),
                 status["durable_sequence_number"].dump(), std::to_string(applied),
                 std::to_string(highest_stable - std::min(applied, highest_stable)),
                 status["connection_count"].dump(), describe_transfer(status["last_transfer"])});
@@ -278,6 +308,7 @@ bool print_status(const Configuration& configuration, bool is_json) {
     print_table(rows);
   }
   warn_about_quorum_waits(statuses);
+  warn_about_refused_replicas(statuses);
   const auto synced = std::ranges::find_if(
       statuses, [](const auto& status) { return status["state"] == "synced"; });
   if (synced != statuses.end()) {
@@ -307,14 +338,17 @@ bool verify_cluster(const Configuration& configuration) {
 
   // All nodes are polled at once, because a diverged one soon restarts and forgets its result.
   std::vector<std::future<absl::StatusOr<ChecksumResult>>> futures;
-  for (const NodeStatus& node : origin["nodes"]) {
-    futures.push_back(std::async(std::launch::async, wait_for_checksum, std::ref(client),
-                                 node.value("name", ""), comparison_id));
+  std::vector<std::string> names;
+  for (const char* key : {"nodes", "replicas"}) {
+    for (const NodeStatus& node : origin.value(key, NodeStatus::array())) {
+      futures.push_back(std::async(std::launch::async, wait_for_checksum, std::ref(client),
+                                   names.emplace_back(node["name"]), comparison_id));
+    }
   }
   Table rows = {{"NAME", "SEQUENCE NUMBER", "KEYS", "CHECKSUM"}};
   std::vector<ChecksumResult> results;
   for (std::size_t index = 0; index < futures.size(); ++index) {
-    const std::string name = origin["nodes"][index]["name"];
+    const std::string& name = names[index];
     if (const absl::StatusOr<ChecksumResult> result = futures[index].get(); result.ok()) {
       results.push_back(*result);
       rows.push_back({name, fmt::to_string(result->sequence_number.value),

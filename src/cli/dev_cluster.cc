@@ -63,7 +63,7 @@ std::string format_settings(const DevClusterOptions& options) {
   std::map<std::string, std::string> values;
   if (options.emulates_network) {
     // The defaults, which would otherwise treat each emulated site as a host of its own.
-    const NodeResources resources = compute_resources({}, options.node_count);
+    const NodeResources resources = compute_resources({}, options.node_count + options.replica_count);
     values["memory_budget"] = fmt::format("{}MiB", resources.memory_budget >> 20U);
     values["sql_thread_count"] = fmt::to_string(resources.sql_thread_count);
     values["background_thread_count"] = fmt::to_string(resources.background_thread_count);
@@ -88,18 +88,30 @@ std::string format_configuration(const DevClusterOptions& options,
                                  const nlohmann::ordered_json& emulated_sites) {
   std::string text = "cluster_name = \"dev\"\ncredentials_directory = \"credentials\"\n" +
                      format_settings(options);
-  std::uint16_t port = options.base_port;
-  for (const auto& [name, site] : assign_names_and_sites(options.node_count)) {
+  const auto add_node = [&](const std::string& name, const std::string& site, int sql_port,
+                            int port_step) {
     const std::string host =
         emulated_sites.empty() ? options.host : emulated_sites.at(site).value("address", "");
-    const auto format_port = [&](int offset) {
-      return format_address({host, static_cast<std::uint16_t>(port + offset)});
+    const auto format_port = [&](int index) {
+      const int port = sql_port + index * port_step;
+      if (port > UINT16_MAX) {
+        throw OperationError("--base-port={} leaves no port for node {}", options.base_port, name);
+      }
+      return format_address({host, static_cast<std::uint16_t>(port)});
     };
     text += fmt::format(
         "\n[[nodes]]\nname = \"{0}\"\nsite = \"{1}\"\npeer_address = {2:?}\nsql_address = {3:?}\n"
         "http_address = {4:?}\ndata_directory = \"data/{0}\"\n",
-        name, site, format_port(10), format_port(0), format_port(20));
-    ++port;
+        name, site, format_port(1), format_port(0), format_port(2));
+  };
+  int port = options.base_port;
+  for (const auto& [name, site] : assign_names_and_sites(options.node_count)) {
+    add_node(name, site, port++, 10);
+  }
+  port = options.base_port + 30;
+  for (const auto& [name, site] : assign_names_and_sites(options.replica_count)) {
+    add_node("replica-" + name, site, std::exchange(port, port + 3), 1);
+    text += "kind = \"replica\"\nread_only = true\n";
   }
   return text;
 }

@@ -15,8 +15,10 @@ namespace quorate {
 // They apply when the cluster is created.
 struct DevClusterOptions {
   std::size_t node_count = 5;
+  std::size_t replica_count = 0;
   std::string host = "127.0.0.1";
-  // Node i listens on base_port + i (SQL), + 10 + i (peers) and + 20 + i (HTTP).
+  // Node i listens on base_port + i (SQL), + 10 + i (peers) and + 20 + i (HTTP). Replica i listens
+  // on the three ports from base_port + 30 + 3 * i on, in that order.
   std::uint16_t base_port = 5441;
   bool emulates_network = false;
   double loss_percent = 0.1;

@@ -1,7 +1,6 @@
 #include "cli/membership_commands.h"
 
 #include "group/quorum.h"
-#include "server/cluster_client.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -16,6 +15,11 @@ const NodeStatus* find_cluster_node(const NodeStatus& status, const std::string&
     }
   }
   return nullptr;
+}
+
+bool is_registered_replica(const NodeStatus& status, const std::string& node_name) {
+  return std::ranges::any_of(status.value("replicas", NodeStatus::array()),
+                             [&](const NodeStatus& node) { return node["name"] == node_name; });
 }
 
 // A status shows the latest view, which an interrupted command may have left uncommitted.
@@ -91,9 +95,60 @@ void apply_change(ClusterClient& client, const ChangeNodeRequest& request) {
   require_ok(result);
 }
 
+// Waits until the voter has read its registry as of the change, so that later commands see it.
+void apply_replica_change(ClusterClient& client, const ChangeReplicaRequest& request) {
+  require_ok(change_replica(client, request).status());
+  wait_until(5s, [&] {
+    return is_registered_replica(client.find_synced_node(), request.node.name) !=
+           request.is_removal;
+  });
+}
+
+void add_replica(const Configuration& configuration, const NodeDescriptor& descriptor) {
+  ClusterClient client(configuration);
+  const auto fetch_replica_status = [&] {
+    NodeStatus status = client.fetch_status(descriptor.name);
+    if (status.contains("error")) {
+      throw OperationError("{}; start it and repeat this command", status.value("error", ""));
+    }
+    if (!is_replica_status(status)) {
+      throw OperationError(R"(node {} was started without kind = "replica"; restart it)",
+                           descriptor.name);
+    }
+    if (status["tree"]["has_diverged"] == true) {
+      throw OperationError("replica {}: {}", descriptor.name, status["tree"].value("refusal", ""));
+    }
+    return status;
+  };
+  fetch_replica_status();
+  apply_replica_change(client, {.node = descriptor});
+  fmt::print("Added replica {} to cluster {}; waiting for it to catch up\n", descriptor.name,
+             configuration.cluster_name);
+  wait_until(Duration::max(), [&] { return fetch_replica_status()["state"] == "synced"; });
+  fmt::print("Replica {} is synced\n", descriptor.name);
+}
+
 }  // namespace
 
+absl::StatusOr<SequenceNumber> change_replica(ClusterClient& client,
+                                              const ChangeReplicaRequest& request) {
+  absl::StatusOr<SequenceNumber> result;
+  wait_until(30s, [&] {
+    try {
+      result = client.call_node(client.find_synced_node()["name"], request);
+    } catch (const OperationError& error) {
+      result = absl::UnavailableError(error.what());
+    }
+    return !absl::IsUnavailable(result.status());
+  });
+  return result;
+}
+
 void add_node(const Configuration& configuration, const std::string& node_name) {
+  if (const NodeConfiguration& node = configuration.get_node(node_name); node.is_replica) {
+    add_replica(configuration, node.to_descriptor());
+    return;
+  }
   const NodeDescriptor descriptor = configuration.get_node(node_name).to_descriptor();
   ClusterClient client(configuration);
   const NodeStatus cluster_status = fetch_committed_status(client);
@@ -101,6 +156,10 @@ void add_node(const Configuration& configuration, const std::string& node_name) 
   if (existing != nullptr && (*existing)["weight"] != 0) {
     throw OperationError("--node={} is already part of the cluster; use `quorate node update`",
                          node_name);
+  }
+  if (is_registered_replica(cluster_status, node_name)) {
+    throw OperationError(
+        "--node={} is a replica of the cluster; remove it before adding it as a voter", node_name);
   }
   const NodeStatus new_status = client.fetch_status(node_name);
   if (new_status.contains("error")) {
@@ -129,8 +188,20 @@ void add_node(const Configuration& configuration, const std::string& node_name) 
 void update_node(const Configuration& configuration, const std::string& node_name) {
   const NodeDescriptor descriptor = configuration.get_node(node_name).to_descriptor();
   ClusterClient client(configuration);
-  require_cluster_node(fetch_committed_status(client), node_name);
-  apply_change(client, {.node = descriptor});
+  const NodeStatus status = fetch_committed_status(client);
+  const bool is_replica = is_registered_replica(status, node_name);
+  if (!is_replica) {
+    require_cluster_node(status, node_name);
+  }
+  if (is_replica != configuration.get_node(node_name).is_replica) {
+    throw OperationError("--node={} has another kind in the cluster; remove it and add it again",
+                         node_name);
+  }
+  if (is_replica) {
+    apply_replica_change(client, {.node = descriptor});
+  } else {
+    apply_change(client, {.node = descriptor});
+  }
   fmt::print("Node {} of cluster {} has site {}, weight {} and peer_address {}\n", node_name,
              configuration.cluster_name, descriptor.site, descriptor.weight,
              descriptor.peer_address);
@@ -146,8 +217,13 @@ void confirm_node(const Configuration& configuration, const std::string& node_na
 
 void remove_node(const Configuration& configuration, const std::string& node_name) {
   ClusterClient client(configuration);
-  require_cluster_node(fetch_committed_status(client), node_name);
-  apply_change(client, {.node = {.name = node_name}, .is_removal = true});
+  if (const NodeStatus status = fetch_committed_status(client);
+      is_registered_replica(status, node_name)) {
+    apply_replica_change(client, {.node = {.name = node_name}, .is_removal = true});
+  } else {
+    require_cluster_node(status, node_name);
+    apply_change(client, {.node = {.name = node_name}, .is_removal = true});
+  }
   fmt::print(
       "Removed node {} from cluster {}. Stop it, and delete its [[nodes]] table from the file.\n",
       node_name, configuration.cluster_name);

@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "server/configuration.h"
+#include "server/cluster_client.h"
 
 namespace quorate {
 
@@ -17,5 +17,9 @@ void update_node(const Configuration& configuration, const std::string& node_nam
 void confirm_node(const Configuration& configuration, const std::string& node_name);
 // The node need not be running, nor be in the file.
 void remove_node(const Configuration& configuration, const std::string& node_name);
+
+// Repeats the request on a synced voter while the cluster is unavailable, for a limited time.
+absl::StatusOr<SequenceNumber> change_replica(ClusterClient& client,
+                                              const ChangeReplicaRequest& request);
 
 }  // namespace quorate

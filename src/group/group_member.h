@@ -14,6 +14,7 @@
 #include "group/failure_detector.h"
 #include "group/group_context.h"
 #include "group/handover_policy.h"
+#include "group/log_owner.h"
 #include "group/membership.h"
 #include "group/replicated_log.h"
 
@@ -24,7 +25,7 @@ namespace quorate {
 // identical effects. Not thread-safe. docs/architecture.md explains the protocol.
 //
 // This class exchanges heartbeats and changes the node's role; its members make the decisions.
-class GroupMember {
+class GroupMember final : public LogOwner {
  public:
   // `state` and all of `log` are durable; the log is stable through stable_sequence_number.
   GroupMember(GroupIdentity identity, GroupOptions options, DurableState state, LogIndex log,
@@ -48,8 +49,10 @@ class GroupMember {
   void handle_message(NodeId sender, BootId sender_boot, const GroupMessage& message);
   // The latest that `sender`, which need not be a peer, has shown.
   void handle_committed_view(NodeId sender, const CommittedView& view);
-  void record_log_write_progress() { context_.disk.record_write_progress(context_.current_time); }
-  void confirm_log_write();
+  void record_log_write_progress() override {
+    context_.disk.record_write_progress(context_.current_time);
+  }
+  void confirm_log_write() override;
   // Whether the links currently report get_sequencer() as silent. If a quorum's do, they elect
   // another one without waiting for suspicion_timeout.
   void set_sequencer_silent(bool is_silent) {
@@ -69,13 +72,15 @@ class GroupMember {
   // Catch-up. `batch` is from the log of a peer that was verified in `epoch`.
   void handle_fetched_batch(Epoch epoch, const Batch& batch);
   // The storage now holds the stable state through `position`, where `view` is the latest view.
-  void handle_installed_snapshot(LogPosition position, View view);
-  void handle_log_eviction(LogPosition base_position) { context_.disk.advance_base(base_position); }
+  void handle_installed_snapshot(LogPosition position, View view) override;
+  void handle_log_eviction(LogPosition base_position) override {
+    context_.disk.advance_base(base_position);
+  }
   // Log writes wait for disk space, so they are not merely slow.
-  void set_log_suspended(bool is_suspended) { is_log_suspended_ = is_suspended; }
+  void set_log_suspended(bool is_suspended) override { is_log_suspended_ = is_suspended; }
   // The storage has long applied nothing, so the peers elect a sequencer as if the disk had
   // stalled.
-  void set_applier_stalled(bool is_stalled) { is_applier_stalled_ = is_stalled; }
+  void set_applier_stalled(bool is_stalled) override { is_applier_stalled_ = is_stalled; }
   // True if the log lacks entries that the live stream will not bring.
   [[nodiscard]] bool is_fetch_needed() const;
   [[nodiscard]] bool has_buffered_batch() const { return log_.has_buffered_batch(); }
@@ -109,17 +114,17 @@ class GroupMember {
   // counts with its log.
   [[nodiscard]] SequenceNumber get_quorum_applied_sequence_number() const;
 
-  [[nodiscard]] const GroupIdentity& get_identity() const { return context_.identity; }
+  [[nodiscard]] const GroupIdentity& get_identity() const override { return context_.identity; }
   [[nodiscard]] Incarnation get_incarnation() const {
     return context_.disk.get_state().incarnation;
   }
   [[nodiscard]] bool is_incarnation_synced() const { return context_.disk.is_incarnation_synced(); }
-  [[nodiscard]] const ServiceStatus& get_service_status() const { return service_status_; }
+  [[nodiscard]] const ServiceStatus& get_service_status() const override { return service_status_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] Epoch get_promised_epoch() const { return context_.get_promised_epoch(); }
   // The sequencer of the promised epoch, or zero if none is known.
   [[nodiscard]] NodeId get_sequencer() const { return sequencer_; }
-  [[nodiscard]] bool has_live_sequencer() const;
+  [[nodiscard]] bool has_live_sequencer() const override;
   // True while this node is in a working primary component.
   [[nodiscard]] bool has_quorum() const;
   // True if the nodes that this one reaches itself are a quorum.
@@ -127,7 +132,7 @@ class GroupMember {
   // True if has_quorum() was true within quorum_loss_timeout.
   [[nodiscard]] bool is_primary() const { return context_.is_primary(); }
   // When it last was; zero if never.
-  [[nodiscard]] MonotonicTime get_last_quorum_time() const {
+  [[nodiscard]] MonotonicTime get_last_quorum_time() const override {
     return context_.last_quorum_time.value_or(MonotonicTime());
   }
   [[nodiscard]] bool is_confirmed() const { return confirmation_.is_confirmed(); }
@@ -138,7 +143,7 @@ class GroupMember {
     return confirmation_.get_quorum_wait();
   }
   [[nodiscard]] bool is_verified() const { return log_.is_verified(); }
-  [[nodiscard]] bool is_disk_stalled() const {
+  [[nodiscard]] bool is_disk_stalled() const override {
     const GroupOptions& options = context_.options;
     const bool is_single_node = context_.get_latest_view().nodes.size() == 1;
     return context_.disk.is_stalled(is_single_node && !is_log_suspended_
@@ -146,34 +151,32 @@ class GroupMember {
                                         : options.stall_timeout,
                                     context_.current_time);
   }
-  [[nodiscard]] const LogIndex& get_log() const { return context_.disk.get_log(); }
-  [[nodiscard]] const DiskQueue& get_disk_queue() const { return context_.disk; }
-  [[nodiscard]] bool is_log_suspended() const { return is_log_suspended_; }
-  [[nodiscard]] SequenceNumber get_durable_sequence_number() const {
-    return context_.disk.get_synced_state().last_sequence_number;
-  }
-  [[nodiscard]] SequenceNumber get_last_evictable_sequence_number() const {
-    return context_.disk.get_last_evictable_sequence_number();
-  }
+  [[nodiscard]] const LogIndex& get_log() const override { return context_.disk.get_log(); }
+  [[nodiscard]] const DiskQueue& get_disk_queue() const override { return context_.disk; }
+  [[nodiscard]] bool is_log_suspended() const override { return is_log_suspended_; }
   // This node's log is stable through this entry.
-  [[nodiscard]] SequenceNumber get_stable_sequence_number() const {
+  [[nodiscard]] SequenceNumber get_stable_sequence_number() const override {
     return log_.get_stable_sequence_number();
   }
   // The highest stable entry that this node has heard of, in its log or not.
-  [[nodiscard]] SequenceNumber get_cluster_stable_sequence_number() const {
+  [[nodiscard]] SequenceNumber get_cluster_stable_sequence_number() const override {
     return log_.get_cluster_stable_sequence_number();
   }
   // The highest entry that may be stable, if unreachable nodes have acknowledged everything.
-  [[nodiscard]] SequenceNumber compute_stable_upper_bound() const;
+  [[nodiscard]] SequenceNumber compute_stable_upper_bound() const override;
   [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const {
     return context_.nodes.get_peers();
   }
   [[nodiscard]] Duration estimate_round_trip(NodeId peer) const {
     return context_.nodes.estimate_round_trip(peer);
   }
-  [[nodiscard]] std::string get_node_name(NodeId node) const {
+  [[nodiscard]] std::string get_node_name(NodeId node) const override {
     return context_.nodes.get_node_name(node);
   }
+  [[nodiscard]] std::optional<TransferPeer> find_transfer_peer(NodeId node) const override;
+  [[nodiscard]] RecipientKind classify_recipient(NodeId node) const override;
+  [[nodiscard]] bool is_in_local_site(NodeId node) const override;
+  [[nodiscard]] bool is_needed_for_quorum(NodeId node) const override;
 
  private:
   void handle_heartbeat(NodeId sender, BootId sender_boot, const Heartbeat& heartbeat);

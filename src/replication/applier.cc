@@ -4,7 +4,7 @@
 
 #include "common/status_macros.h"
 #include "replication/commit_tracer.h"
-#include "replication/ordering/origin.h"
+#include "replication/ordering/outcome_receiver.h"
 
 namespace quorate {
 namespace {
@@ -14,7 +14,7 @@ constexpr int max_task_count = 2;
 
 }  // namespace
 
-Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
+Applier::Applier(const Dependencies& dependencies, OutcomeReceiver& origin, CommitTracer& tracer,
                  MarkerHandler handle_marker, absl::AnyInvocable<void()> handle_log_gap)
     : parts_(dependencies),
       origin_(origin),
@@ -36,13 +36,13 @@ Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer&
 // A node whose disk has stalled must fall behind and refuse clients, and one that is leaving must
 // be able to flush. Readers of the log rely on it being a prefix of what is applied, or longer.
 bool Applier::can_apply_unsynced_entries() const {
-  const GroupMember& group = parts_.group;
+  const LogOwner& group = parts_.group;
   return group.get_service_status().is_synced && !group.is_disk_stalled() &&
          !group.is_log_suspended() && group.get_disk_queue().is_only_appending();
 }
 
 void Applier::release_entries() {
-  const GroupMember& group = parts_.group;
+  const LogOwner& group = parts_.group;
   const SequenceNumber stable = group.get_stable_sequence_number();
   const SequenceNumber stable_and_synced = std::min(stable, group.get_durable_sequence_number());
   parts_.storage.set_flush_limit(group.get_durable_sequence_number());

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <optional>
 
-#include "group/group_member.h"
+#include "group/log_owner.h"
 #include "log/log.h"
 #include "replication/absence_tracker.h"
 #include "replication/batch_cache.h"
@@ -18,7 +18,7 @@
 namespace quorate {
 
 class CommitTracer;
-class Origin;
+class OutcomeReceiver;
 
 // Feeds stable batches to the storage, from the cache or else from the log, and
 // completes the origin's submissions from the same thread. It does not wait for the local log's
@@ -28,7 +28,7 @@ class Applier {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    GroupMember& group;
+    LogOwner& group;
     Log& log;
     Storage& storage;
     Executor& apply_executor;
@@ -37,7 +37,7 @@ class Applier {
     ReplicaCounters& counters;
   };
 
-  Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
+  Applier(const Dependencies& dependencies, OutcomeReceiver& origin, CommitTracer& tracer,
           MarkerHandler handle_marker, absl::AnyInvocable<void()> handle_log_gap);
 
   void apply_stable_batches();
@@ -96,7 +96,7 @@ class Applier {
   void complete_apply(absl::StatusOr<ReplayResult> result);
 
   Dependencies parts_;
-  Origin& origin_;
+  OutcomeReceiver& origin_;
   CommitTracer& tracer_;
   MarkerHandler handle_marker_;
   absl::AnyInvocable<void()> handle_log_gap_;

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "common/disk_reserve.h"
-#include "group/group_member.h"
+#include "group/log_owner.h"
 #include "log/log.h"
 #include "replication/background_rate_controller.h"
 #include "replication/log_writer.h"
@@ -49,7 +49,7 @@ class DiskMaintenance {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    GroupMember& group;
+    LogOwner& group;
     Log& log;
     Storage& storage;
     Executor& maintenance_executor;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "group/group_member.h"
+#include "group/log_owner.h"
 #include "log/log.h"
 #include "replication/batch_cache.h"
 #include "replication/options.h"
@@ -17,7 +17,7 @@ class LogWriter {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    GroupMember& group;
+    LogOwner& group;
     Log& log;
     Executor& log_executor;
     BatchCache& cache;

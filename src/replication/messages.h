@@ -194,11 +194,89 @@ struct PositionReply {
   void serialize(auto& archive) { archive(request, incarnation, is_confirmed, last_position); }
 };
 
+// The end of a log that holds only stable entries, with what identifies its history.
+struct StableLogEnd {
+  // Zero for an empty log.
+  ClusterId cluster_id;
+  LogPosition position;
+  // Of the last entry's epoch.
+  EpochOpening epoch_opening;
+
+  void serialize(auto& archive) { archive(cluster_id, position, epoch_opening); }
+};
+
+// From a node of kind "replica" to its parent, at intervals. Each one has the sender's whole state.
+struct FollowRequest {
+  // Random. For a new one, the parent checks `log_end` and sends the entries after it.
+  std::uint64_t subscription_id = 0;
+  // Ascends within a subscription.
+  std::uint64_t request_number = 0;
+  // On the sender's monotonic clock. The parent only returns it.
+  Duration send_time{0};
+  // It asks whether the receiver would accept it, and gets one update without entries.
+  bool is_probe = false;
+  StableLogEnd log_end;
+  SequenceNumber applied_sequence_number;
+  bool is_synced = false;
+  // False while too much awaits the sender's disk or storage.
+  bool accepts_entries = false;
+  // The latest round of barriers that awaits a result, or zero, and the widest scope among those.
+  std::uint64_t barrier_round = 0;
+  bool needs_barrier_time = false;
+
+  void serialize(auto& archive) {
+    archive(subscription_id, request_number, send_time, is_probe, log_end, applied_sequence_number,
+            is_synced, accepts_entries, barrier_round, needs_barrier_time);
+  }
+};
+
+enum class FollowVerdict : std::uint8_t {
+  accepted,
+  // The histories agree, but the parent no longer has the next entry.
+  needs_snapshot,
+  // The parent's log ends earlier, so it cannot compare the histories yet.
+  ahead,
+  // The parent is not synced, has too many children, or follows the child in the registry.
+  unavailable,
+  unregistered,
+  // The parent's history lacks the child's last entry, or cannot be shown to have it.
+  diverged,
+};
+
+// From a parent to its child: the reply to each FollowRequest, and whenever there are new entries.
+// Only `accepted` has the fields after the verdict.
+struct StreamUpdate {
+  std::uint64_t subscription_id = 0;
+  FollowVerdict verdict = FollowVerdict::unavailable;
+  // Whole, stable batches that continue those of the previous update.
+  SharedBytes batches;
+  // The last entry of this update or, if it has none, of the previous ones.
+  SequenceNumber last_sequence_number;
+  // At this time on the child's clock, a voter with a quorum knew that no entry after
+  // stable_upper_bound was stable.
+  Duration quorum_time{0};
+  SequenceNumber stable_upper_bound;
+  // The child's rounds through this one are complete once it has applied barrier_sequence_number.
+  std::uint64_t barrier_round = 0;
+  SequenceNumber barrier_sequence_number;
+  // Of the parent.
+  std::uint32_t depth = 0;
+  WallTime earliest_time;
+  WallTime lifetime_start;
+
+  void serialize(auto& archive) {
+    archive(subscription_id, verdict, batches, last_sequence_number, quorum_time,
+            stable_upper_bound, barrier_round, barrier_sequence_number, depth, earliest_time,
+            lifetime_start);
+  }
+};
+
 using PeerMessage =
     std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
                  ManifestRequest, ManifestReply, ChunkRequest, ChunkReply, FetchNotice,
                  RelayedBatch, DirectMessage, PositionRequest, PositionReply, BoundedFetchRequest,
-                 GrantNotice, CheckpointChecksumRequest, CheckpointChecksumReply>;
+                 GrantNotice, CheckpointChecksumRequest, CheckpointChecksumReply, FollowRequest,
+                 StreamUpdate>;
 
 // One network message.
 struct Envelope {

@@ -24,6 +24,10 @@ struct ReplicaOptions {
   // The configuration file's nodes. They create the cluster and supply addresses; quorums are
   // always counted against the configuration in the log.
   std::vector<NodeDescriptor> nodes;
+  // The same for the nodes of kind "replica", until the storage has their registry.
+  std::vector<NodeDescriptor> replicas;
+  // Whether this node is one of those.
+  bool is_tree_replica = false;
   // The source of boot, incarnation and cluster identifiers. Must differ on every start.
   std::uint64_t random_seed = 0;
   GroupOptions group;

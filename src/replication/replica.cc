@@ -1,4 +1,4 @@
-// The replica's interface, and its events and steps.
+// Opens a replica, and runs a voter's events and steps.
 
 #include <spdlog/spdlog.h>
 
@@ -6,6 +6,7 @@
 #include "common/codec.h"
 #include "replication/message_codec.h"
 #include "replication/replica_implementation.h"
+#include "replication/tree/tree_replica.h"
 #include "transport/compression.h"
 
 namespace quorate {
@@ -30,9 +31,8 @@ struct Overloaded : Handlers... {
 
 }  // namespace
 
-Replica::Implementation::Implementation(const ReplicaOptions& options,
-                                        const ReplicaEnvironment& environment, ReplicaHooks hooks,
-                                        RecoveredNode recovered, const std::mt19937_64& random)
+Voter::Voter(const ReplicaOptions& options, const ReplicaEnvironment& environment,
+             ReplicaHooks hooks, RecoveredNode recovered, const std::mt19937_64& random)
     : random_(random),
       hooks_(std::move(hooks)),
       options_(options),
@@ -55,23 +55,31 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
   }
 }
 
-void Replica::Implementation::start() {
+void Voter::start_protocol() {
   group_.set_file_nodes(options_.nodes);
   peer_directory_.exchange_committed_views();
   update_peers();
   environment_.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
     run_event([&] { handle_message(sender, bytes); });
   });
+  if (environment_.tree_network != nullptr) {
+    stream_server_.emplace(StreamServer::Dependencies{options_, thread_, group_, tree_context_,
+                                                      environment_, cache_, applier_,
+                                                      transfer_budget_, leases_, counters_, *this});
+    environment_.tree_network->set_receiver([this](NodeId sender, const SharedBytes& bytes) {
+      run_event([&] { handle_child_message(sender, bytes); });
+    });
+  }
   handle_tick();
 }
 
-void Replica::Implementation::read_clock() {
+void Voter::read_clock() {
   const Clock& clock = environment_.clock;
   thread_.current_time = clock.get_monotonic_time();
   group_.advance_clock(thread_.current_time, clock.get_wall_time());
 }
 
-void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) {
+void Voter::run_event(absl::FunctionRef<void()> handle_event) {
   if (!has_failed_) {
     read_clock();
     handle_event();
@@ -81,7 +89,7 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
   }
 }
 
-void Replica::Implementation::post_deferrable_event(TimedTask task) {
+void Voter::post_deferrable_event(TimedTask task) {
   if (deferred_events_.add_event(
           [task = std::move(task), time = environment_.clock.get_monotonic_time()]() mutable {
             task(time);
@@ -90,7 +98,7 @@ void Replica::Implementation::post_deferrable_event(TimedTask task) {
   }
 }
 
-void Replica::Implementation::handle_tick() {
+void Voter::handle_tick() {
   pacing_ = compute_batch_pacing(options_, estimate_majority_round_trip(group_),
                                  origin_.get_pending_count(), is_farthest_node(group_));
   group_.set_sequencer_silent(environment_.network.is_peer_silent(group_.get_sequencer()));
@@ -105,27 +113,29 @@ void Replica::Implementation::handle_tick() {
   peer_directory_.exchange_committed_views();
   log_writer_.report_write_progress();
   group_.handle_tick();
+  if (stream_server_) {
+    tree_context_.read_registry_if_due();
+    status_publisher_.set_tree_status({.children = stream_server_->summarize_children(),
+                                       .registry = tree_context_.get_registry()});
+  }
   start_disk_maintenance();
   environment_.protocol_executor.post_after(options_.tick_interval,
                                             [this] { run_event([this] { handle_tick(); }); });
 }
 
-void Replica::Implementation::start_disk_maintenance() {
+void Voter::start_disk_maintenance() {
   CheckpointLeases::LogPins pins = leases_.update_leases();
-  for (const SequenceNumber pin : {archive_pin_, donor_.update_pins().value_or(SequenceNumber{})}) {
-    if (pin) {
-      lower_pin(pins.of_nodes, pin);
-    }
-  }
-  if (yielding_pin_) {
-    lower_pin(pins.of_backups, yielding_pin_);
+  pins.add_pins(archive_pin_, yielding_pin_);
+  pins.add_pins(donor_.update_pins().value_or(SequenceNumber{}), {});
+  if (stream_server_) {
+    pins.add_pins({}, stream_server_->find_pin().value_or(SequenceNumber{}));
   }
   disk_maintenance_.set_yielding_pin(pins.of_backups.value_or(SequenceNumber{}));
   disk_maintenance_.start_pass_if_due(pins.of_nodes,
                                       applier_.get_replacement().get_superseded_sequence_number());
 }
 
-void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& bytes) {
+void Voter::handle_message(NodeId sender, const SharedBytes& bytes) {
   try {
     Envelope envelope = decode_message(bytes);
     if (const auto* group_message = std::get_if<GroupMessage>(&envelope.message)) {
@@ -150,6 +160,9 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
     };
     std::visit(Overloaded{
                    [](GroupMessage&) {},
+                   // These two belong to the tree.
+                   [](FollowRequest&) {},
+                   [](StreamUpdate&) {},
                    [&](SubmissionBatch& batch) {
                      update_sequencer();
                      if (!sequencer_ || !is_configured) {
@@ -197,7 +210,17 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
   }
 }
 
-void Replica::Implementation::handle_relayed_batch(const RelayedBatch& batch) {
+// Nothing that a child sends reaches the group, the sequencer or the log.
+void Voter::handle_child_message(NodeId sender, const SharedBytes& bytes) {
+  try {
+    stream_server_.value().handle_message(sender, decode_message(bytes));
+  } catch (const DecodeError& error) {
+    spdlog::error("dropping a malformed message: sender={} error={:?}",
+                  tree_context_.get_node_name(sender), std::string_view(error.what()));
+  }
+}
+
+void Voter::handle_relayed_batch(const RelayedBatch& batch) {
   sender_.send_message(batch.destinations, RelayedBatch{batch.sequencer, {}, batch.message});
   const Envelope envelope = decode_message(decompress_message(batch.message));
   if (const auto* message = std::get_if<GroupMessage>(&envelope.message)) {
@@ -205,7 +228,7 @@ void Replica::Implementation::handle_relayed_batch(const RelayedBatch& batch) {
   }
 }
 
-void Replica::Implementation::run_step() {
+void Voter::run_step() {
   is_step_posted_ = false;
   std::vector<Task> events = deferred_events_.begin_step();
   read_clock();
@@ -239,12 +262,15 @@ void Replica::Implementation::run_step() {
   transfer_budget_.run_due_donations();
   perform_group_effects();
   send_grant_notices();
+  if (stream_server_) {
+    stream_server_->send_due_updates(/*depth=*/0);
+  }
   administration_.poll_operations();
   trace_commits();
   schedule_next_step(std::min(drain_time, order_time));
 }
 
-MonotonicTime Replica::Implementation::drain_inbox_if_due() {
+MonotonicTime Voter::drain_inbox_if_due() {
   // The sequencer sends no message, and paces its own batches.
   const MonotonicTime drain_time = last_drain_time_ + pacing_.submission_interval;
   if (inbox_time_ && (sequencer_ || thread_.current_time >= drain_time)) {
@@ -253,7 +279,7 @@ MonotonicTime Replica::Implementation::drain_inbox_if_due() {
   return inbox_time_ ? drain_time + pacing_.max_deferral : MonotonicTime::max();
 }
 
-MonotonicTime Replica::Implementation::order_submissions() {
+MonotonicTime Voter::order_submissions() {
   if (!sequencer_) {
     return MonotonicTime::max();
   }
@@ -263,7 +289,7 @@ MonotonicTime Replica::Implementation::order_submissions() {
       .value_or(MonotonicTime::max());
 }
 
-void Replica::Implementation::trace_commits() {
+void Voter::trace_commits() {
   const auto gap =
       tracer_.record_progress({.epoch = group_.get_promised_epoch(),
                                .received = group_.get_log().get_last_position().sequence_number,
@@ -279,7 +305,7 @@ void Replica::Implementation::trace_commits() {
   }
 }
 
-void Replica::Implementation::schedule_next_step(MonotonicTime time) {
+void Voter::schedule_next_step(MonotonicTime time) {
   const bool has_recent_submission =
       thread_.current_time < last_drain_time_ + 4 * pacing_.batch_interval;
   const bool defers_events = has_recent_submission && pacing_.max_deferral > Duration::zero() &&
@@ -303,7 +329,7 @@ void Replica::Implementation::schedule_next_step(MonotonicTime time) {
       });
 }
 
-void Replica::Implementation::update_sequencer() {
+void Voter::update_sequencer() {
   if (group_.get_role() != Role::sequencer) {
     sequencer_.reset();
   } else if (!sequencer_ || sequencer_->get_epoch() != group_.get_promised_epoch()) {
@@ -314,12 +340,11 @@ void Replica::Implementation::update_sequencer() {
   }
 }
 
-void Replica::Implementation::update_peers() {
+void Voter::update_peers() {
   peer_directory_.update_peers(applier_.get_view(), node_state_.get_state() == NodeState::synced);
 }
 
-void Replica::Implementation::submit(Submission submission, OutcomeCallback callback,
-                                     BarrierScope barrier_scope) {
+void Voter::submit(Submission submission, OutcomeCallback callback, BarrierScope barrier_scope) {
   QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
                  submission.get_size());
   if (inbox_.push({std::move(submission), std::move(callback), barrier_scope})) {
@@ -327,7 +352,7 @@ void Replica::Implementation::submit(Submission submission, OutcomeCallback call
   }
 }
 
-void Replica::Implementation::drain_inbox() {
+void Voter::drain_inbox() {
   std::vector<LocalSubmission> submissions = inbox_.take_all();
   const MonotonicTime submit_time =
       std::exchange(inbox_time_, std::nullopt).value_or(thread_.current_time);
@@ -348,7 +373,7 @@ void Replica::Implementation::drain_inbox() {
   }
 }
 
-void Replica::Implementation::update_barriers() {
+void Voter::update_barriers() {
   if (const auto request = origin_.get_barrier_tracker().take_request(thread_.current_time)) {
     std::vector<NodeId> destinations;
     for (const auto& [node, peer] : group_.get_peers()) {
@@ -361,7 +386,7 @@ void Replica::Implementation::update_barriers() {
   origin_.complete_barriers({applier_.get_state(), applier_.get_view()}, thread_.current_time);
 }
 
-void Replica::Implementation::send_submissions() {
+void Voter::send_submissions() {
   const GroupIdentity& identity = group_.get_identity();
   while (std::optional<SubmissionBatch> batch = origin_.take_batch(thread_.current_time)) {
     if (!sequencer_) {
@@ -375,7 +400,7 @@ void Replica::Implementation::send_submissions() {
 
 // After the batches with their reports, so that a crash of this process rarely removes a grant that
 // its origin knows of.
-void Replica::Implementation::send_grant_notices() {
+void Voter::send_grant_notices() {
   if (!sequencer_) {
     return;
   }
@@ -392,13 +417,13 @@ void Replica::Implementation::send_grant_notices() {
 }
 
 // The report of an earlier epoch's grant either arrives anyway, or is lost.
-void Replica::Implementation::handle_grant_notice(const GrantNotice& notice) {
+void Voter::handle_grant_notice(const GrantNotice& notice) {
   if (notice.epoch == group_.get_promised_epoch() && hooks_.handle_grant_notice) {
     hooks_.handle_grant_notice(notice);
   }
 }
 
-void Replica::Implementation::perform_group_effects() {
+void Voter::perform_group_effects() {
   GroupEffects effects = group_.take_effects();
   if (effects.log_write) {
     log_writer_.start_write(*std::move(effects.log_write));
@@ -414,7 +439,7 @@ void Replica::Implementation::perform_group_effects() {
   }
 }
 
-void Replica::Implementation::stop_replica(absl::Status status) {
+void Voter::stop_replica(absl::Status status) {
   if (std::exchange(has_failed_, true)) {
     return;
   }
@@ -438,157 +463,148 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& opt
   if (!recovered.ok()) {
     return recovered.status();
   }
-  return std::unique_ptr<Replica>(new Replica(std::make_unique<Implementation>(
-      options, environment, std::move(hooks), *std::move(recovered), random)));
+  if (options.is_tree_replica) {
+    return make_tree_replica(options, environment, std::move(hooks), *std::move(recovered), random);
+  }
+  return std::make_unique<Voter>(options, environment, std::move(hooks), *std::move(recovered),
+                                 random);
 }
 
-Replica::Replica(std::unique_ptr<Implementation> implementation)
-    : implementation_(std::move(implementation)) {}
-
-Replica::~Replica() = default;
-
-void Replica::set_forwarded_request_handler(ForwardedRequestHandler handler) {
-  implementation_->handle_forwarded_requests_ = std::move(handler);
+void Voter::set_forwarded_request_handler(ForwardedRequestHandler handler) {
+  handle_forwarded_requests_ = std::move(handler);
 }
 
-void Replica::start() {
-  implementation_->thread_.post_event([this] { implementation_->start(); });
+void Voter::start() {
+  thread_.post_event([this] { start_protocol(); });
 }
 
-NodeState Replica::get_state() const {
-  return implementation_->node_state_.get_state();
+NodeState Voter::get_state() const {
+  return node_state_.get_state();
 }
 
-bool Replica::can_serve_stale_reads() const {
-  return implementation_->node_state_.can_serve_stale_reads();
+bool Voter::can_serve_stale_reads() const {
+  return node_state_.can_serve_stale_reads();
 }
 
-ClusterVersion Replica::get_cluster_version() const {
-  return implementation_->applier_.get_cluster_version();
+ClusterVersion Voter::get_cluster_version() const {
+  return applier_.get_cluster_version();
 }
 
-WallTime Replica::estimate_earliest_time() const {
-  return implementation_->status_publisher_.estimate_earliest_time(
-      implementation_->environment_.clock.get_monotonic_time());
+WallTime Voter::estimate_earliest_time() const {
+  return status_publisher_.estimate_earliest_time(environment_.clock.get_monotonic_time());
 }
 
-WallTime Replica::estimate_lifetime_start() const {
-  return implementation_->status_publisher_.estimate_lifetime_start(
-      implementation_->environment_.clock.get_monotonic_time());
+WallTime Voter::estimate_lifetime_start() const {
+  return status_publisher_.estimate_lifetime_start(environment_.clock.get_monotonic_time());
 }
 
-ReplicaStatus Replica::get_status() const {
-  return implementation_->status_publisher_.get_status();
+ReplicaStatus Voter::get_status() const {
+  return status_publisher_.get_status();
 }
 
-void Replica::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
-  implementation_->submit(
-      {write_set.is_staged ? SubmissionKind::staged_write_set : SubmissionKind::write_set,
-       SharedBytes(std::move(write_set.read_set)), SharedBytes(std::move(write_set.mutations))},
-      std::move(callback));
+void Voter::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
+  submit({write_set.is_staged ? SubmissionKind::staged_write_set : SubmissionKind::write_set,
+          SharedBytes(std::move(write_set.read_set)), SharedBytes(std::move(write_set.mutations))},
+         std::move(callback));
 }
 
-void Replica::submit_forwarded_request(std::string request, OutcomeCallback callback) {
-  implementation_->submit(
-      {.kind = SubmissionKind::forwarded_request, .body = SharedBytes(std::move(request))},
-      std::move(callback));
+void Voter::submit_forwarded_request(std::string request, OutcomeCallback callback) {
+  submit({.kind = SubmissionKind::forwarded_request, .body = SharedBytes(std::move(request))},
+         std::move(callback));
 }
 
-void Replica::submit_marker(std::string payload, OutcomeCallback callback) {
-  implementation_->submit({.kind = SubmissionKind::marker, .body = SharedBytes(std::move(payload))},
-                          std::move(callback));
+void Voter::submit_marker(std::string payload, OutcomeCallback callback) {
+  submit({.kind = SubmissionKind::marker, .body = SharedBytes(std::move(payload))},
+         std::move(callback));
 }
 
-void Replica::submit_barrier(BarrierScope scope, OutcomeCallback callback) {
-  implementation_->submit({.kind = SubmissionKind::barrier}, std::move(callback), scope);
+void Voter::submit_barrier(BarrierScope scope, OutcomeCallback callback) {
+  submit({.kind = SubmissionKind::barrier}, std::move(callback), scope);
 }
 
-void Replica::send_direct_message(NodeId destination, std::string payload) {
-  implementation_->thread_.post_event([this, destination, payload = std::move(payload)]() mutable {
-    implementation_->sender_.send_message(destination, DirectMessage{std::move(payload)});
+void Voter::send_direct_message(NodeId destination, std::string payload) {
+  thread_.post_event([this, destination, payload = std::move(payload)]() mutable {
+    sender_.send_message(destination, DirectMessage{std::move(payload)});
   });
 }
 
-std::optional<OrderedTail> Replica::read_applied_commits(SequenceNumber after,
-                                                         SequenceNumber through) const {
-  return implementation_->applier_.read_applied_commits(after, through);
+std::optional<OrderedTail> Voter::read_applied_commits(SequenceNumber after,
+                                                       SequenceNumber through) const {
+  return applier_.read_applied_commits(after, through);
 }
 
-std::optional<WallTime> Replica::read_entry_timestamp(SequenceNumber sequence_number) const {
-  return implementation_->applier_.read_entry_timestamp(sequence_number);
+std::optional<WallTime> Voter::read_entry_timestamp(SequenceNumber sequence_number) const {
+  return applier_.read_entry_timestamp(sequence_number);
 }
 
-void Replica::initialize_cluster(StatusCallback callback) {
-  implementation_->thread_.post_event([this, callback = std::move(callback)]() mutable {
-    implementation_->administration_.initialize_cluster(
-        generate_identifier<ClusterId>(implementation_->random_), std::move(callback));
+void Voter::initialize_cluster(StatusCallback callback) {
+  thread_.post_event([this, callback = std::move(callback)]() mutable {
+    administration_.initialize_cluster(generate_identifier<ClusterId>(random_),
+                                       std::move(callback));
   });
 }
 
-void Replica::change_configuration(ConfigurationEdit edit, StatusCallback callback,
-                                   std::string mutations) {
-  implementation_->thread_.post_event([this, edit = std::move(edit), callback = std::move(callback),
-                                       mutations = std::move(mutations)]() mutable {
-    implementation_->administration_.change_configuration(std::move(edit), std::move(callback),
-                                                          std::move(mutations));
+void Voter::change_configuration(ConfigurationEdit edit, StatusCallback callback,
+                                 std::string mutations) {
+  thread_.post_event([this, edit = std::move(edit), callback = std::move(callback),
+                      mutations = std::move(mutations)]() mutable {
+    administration_.change_configuration(std::move(edit), std::move(callback),
+                                         std::move(mutations));
   });
 }
 
-void Replica::move_sequencer(NodeId node, StatusCallback callback) {
-  implementation_->thread_.post_event([this, node, callback = std::move(callback)]() mutable {
-    callback(implementation_->group_.move_sequencer(node));
+void Voter::move_sequencer(NodeId node, StatusCallback callback) {
+  thread_.post_event([this, node, callback = std::move(callback)]() mutable {
+    callback(group_.move_sequencer(node));
   });
 }
 
-void Replica::confirm_process(absl::AnyInvocable<void(bool)> callback) {
-  implementation_->thread_.post_event([this, callback = std::move(callback)]() mutable {
-    const bool was_confirmed = implementation_->group_.is_confirmed();
-    implementation_->group_.confirm_process("the operator attests that its disk was not restored");
-    implementation_->status_publisher_.publish_status(
-        implementation_->node_state_.get_reported_state());
+void Voter::confirm_process(absl::AnyInvocable<void(bool)> callback) {
+  thread_.post_event([this, callback = std::move(callback)]() mutable {
+    const bool was_confirmed = group_.is_confirmed();
+    group_.confirm_process("the operator attests that its disk was not restored");
+    status_publisher_.publish_status(node_state_.get_reported_state());
     callback(was_confirmed);
   });
 }
 
-void Replica::leave_group(StatusCallback callback) {
-  implementation_->thread_.post_event([this, callback = std::move(callback)]() mutable {
-    implementation_->administration_.leave_group(std::move(callback));
+void Voter::leave_group(StatusCallback callback) {
+  thread_.post_event([this, callback = std::move(callback)]() mutable {
+    administration_.leave_group(std::move(callback));
   });
 }
 
-void Replica::begin_backup(std::weak_ptr<const void> connection, ManifestHandler handle_manifest) {
-  implementation_->thread_.post_event(
+void Voter::begin_backup(std::weak_ptr<const void> connection, ManifestHandler handle_manifest) {
+  thread_.post_event(
       [this, connection = std::move(connection), handler = std::move(handle_manifest)]() mutable {
-        implementation_->leases_.open_lease({.connection = connection}, {}, std::move(handler));
+        leases_.open_lease({.connection = connection}, {}, std::move(handler));
       });
 }
 
-void Replica::read_backup(std::weak_ptr<const void> connection, const CheckpointRead& read,
-                          ChunkHandler handle_chunk) {
-  implementation_->thread_.post_event([this, connection = std::move(connection), read,
-                                       handler = std::move(handle_chunk)]() mutable {
-    implementation_->leases_.read_chunk({.connection = connection}, read, std::move(handler));
+void Voter::read_backup(std::weak_ptr<const void> connection, const CheckpointRead& read,
+                        ChunkHandler handle_chunk) {
+  thread_.post_event([this, connection = std::move(connection), read,
+                      handler = std::move(handle_chunk)]() mutable {
+    leases_.read_chunk({.connection = connection}, read, std::move(handler));
   });
 }
 
-void Replica::update_backup(std::uint64_t checkpoint_id, bool is_complete,
-                            ManifestHandler handle_manifest) {
-  implementation_->thread_.post_event([=, this, handler = std::move(handle_manifest)]() mutable {
-    implementation_->leases_.update_backup(checkpoint_id, is_complete, std::move(handler));
+void Voter::update_backup(std::uint64_t checkpoint_id, bool is_complete,
+                          ManifestHandler handle_manifest) {
+  thread_.post_event([=, this, handler = std::move(handle_manifest)]() mutable {
+    leases_.update_backup(checkpoint_id, is_complete, std::move(handler));
   });
 }
 
-void Replica::set_degraded(bool is_degraded) {
-  implementation_->thread_.post_event(
-      [=, this] { implementation_->node_state_.set_degraded(is_degraded); });
+void Voter::set_degraded(bool is_degraded) {
+  thread_.post_event([=, this] { node_state_.set_degraded(is_degraded); });
 }
 
-void Replica::pin_log(SequenceNumber first_sequence_number,
-                      SequenceNumber yielding_sequence_number) {
+void Voter::pin_log(SequenceNumber first_sequence_number, SequenceNumber yielding_sequence_number) {
   // Not an event: no step may precede start().
-  implementation_->environment_.protocol_executor.post([=, this] {
-    implementation_->archive_pin_ = first_sequence_number;
-    implementation_->yielding_pin_ = yielding_sequence_number;
+  environment_.protocol_executor.post([=, this] {
+    archive_pin_ = first_sequence_number;
+    yielding_pin_ = yielding_sequence_number;
   });
 }
 

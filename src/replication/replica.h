@@ -44,6 +44,8 @@ struct ReplicaEnvironment {
   // For the RuntimeRecord. Without it, every start is unconfirmed.
   FileSystem* runtime_directory = nullptr;
   std::string kernel_boot_id;
+  // Connects the nodes of kind "replica" to their parents. Without it, a voter has no children.
+  Network* tree_network = nullptr;
 };
 
 using MarkerHandler =
@@ -79,7 +81,8 @@ struct ReplicaHooks {
   absl::AnyInvocable<void(NodeId sender, std::string_view payload)> handle_direct_message;
 };
 
-// One node of the replicated state machine. Every method is thread-safe and, unless it says so,
+// One node of the replicated state machine: a Voter, or a TreeReplica outside the view.
+// Every method is thread-safe and, unless it says so,
 // does not block. A StatusCallback runs on the protocol thread. Stop the executors before
 // destroying the replica.
 class Replica {
@@ -91,83 +94,83 @@ class Replica {
   static absl::StatusOr<std::unique_ptr<Replica>> open(const ReplicaOptions& options,
                                                        const ReplicaEnvironment& environment,
                                                        ReplicaHooks hooks);
-  ~Replica();
+  virtual ~Replica() = default;
 
   // Call before start(). Without a handler, this node declines forwarded requests.
-  void set_forwarded_request_handler(ForwardedRequestHandler handler);
-  void start();
+  virtual void set_forwarded_request_handler(ForwardedRequestHandler handler) = 0;
+  virtual void start() = 0;
 
   // Cheap. Serve clients only while it is `synced`, and read it before the snapshot.
-  [[nodiscard]] NodeState get_state() const;
+  [[nodiscard]] virtual NodeState get_state() const = 0;
   // True while the node is non_primary and was synced directly before, so that its storage holds a
   // prefix that clients have already been served.
-  [[nodiscard]] bool can_serve_stale_reads() const;
+  [[nodiscard]] virtual bool can_serve_stale_reads() const = 0;
   // One atomic load. The stable version: at least that of every snapshot taken before the call, and
   // at most that of every entry submitted after it.
-  [[nodiscard]] ClusterVersion get_cluster_version() const;
+  [[nodiscard]] virtual ClusterVersion get_cluster_version() const = 0;
   // The current time by the nodes' clocks, which one fast clock cannot raise.
-  [[nodiscard]] WallTime estimate_earliest_time() const;
+  [[nodiscard]] virtual WallTime estimate_earliest_time() const = 0;
   // The same, but one slow clock cannot lower it. While the clocks are behind the expiry clock, at
   // least that clock plus the time for which it has stood still, because it may later make up for
   // that time.
-  [[nodiscard]] WallTime estimate_lifetime_start() const;
+  [[nodiscard]] virtual WallTime estimate_lifetime_start() const = 0;
   // At most a few ticks old.
-  [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] virtual ReplicaStatus get_status() const = 0;
 
   // Precondition: at most max_submission_size bytes, as for the next two.
-  void submit_write_set(WriteSet write_set, OutcomeCallback callback);
+  virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
   // Runs `request` through the sequencer's ForwardedRequestHandler, with at most one effect.
-  void submit_forwarded_request(std::string request, OutcomeCallback callback);
+  virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
   // Orders `payload` for every node's handle_marker.
-  void submit_marker(std::string payload, OutcomeCallback callback);
+  virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;
   // After `committed`, the storage satisfies `scope`, and this node's earlier markers have their
   // outcomes. The other outcomes are not_primary and not_synced.
-  void submit_barrier(BarrierScope scope, OutcomeCallback callback);
+  virtual void submit_barrier(BarrierScope scope, OutcomeCallback callback) = 0;
   // Bypasses the log. The message may be lost.
-  void send_direct_message(NodeId destination, std::string payload);
+  virtual void send_direct_message(NodeId destination, std::string payload) = 0;
   // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and
   // at most through `through`. That is greater, and the sequence number of a snapshot of the
   // storage. The result starts with a whole batch. Nullopt if the log does not have those commits.
-  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
-                                                                SequenceNumber through) const;
+  [[nodiscard]] virtual std::optional<OrderedTail> read_applied_commits(
+      SequenceNumber after, SequenceNumber through) const = 0;
   // Blocks for the disk. The timestamp of an applied entry's batch, unless the log lacks it.
-  [[nodiscard]] std::optional<WallTime> read_entry_timestamp(SequenceNumber sequence_number) const;
+  [[nodiscard]] virtual std::optional<WallTime> read_entry_timestamp(
+      SequenceNumber sequence_number) const = 0;
 
   // Creates the cluster from options.nodes. AlreadyExists if any node has data, Unavailable naming
   // a node that is absent. OK once this node is synced.
-  void initialize_cluster(StatusCallback callback);
+  virtual void initialize_cluster(StatusCallback callback) = 0;
   // Applies `edit` to the latest configuration, so that concurrent changes never undo each other;
   // OK once the result is stable. Only the sequencer accepts it, others answer Unavailable, as does
   // a sequencer that first has to hand over because it loses its weight; retry on the current
   // sequencer. Add a node with weight 0, and raise that once the node is synced. From
   // cluster version 6 on, `mutations` commit atomically with the change, without certification.
-  void change_configuration(ConfigurationEdit edit, StatusCallback callback,
-                            std::string mutations = {});
+  virtual void change_configuration(ConfigurationEdit edit, StatusCallback callback,
+                                    std::string mutations) = 0;
+  void change_configuration(ConfigurationEdit edit, StatusCallback callback) {
+    change_configuration(std::move(edit), std::move(callback), {});
+  }
   // See GroupMember::move_sequencer(). A successful handover ends after the callback.
-  void move_sequencer(NodeId node, StatusCallback callback);
+  virtual void move_sequencer(NodeId node, StatusCallback callback) = 0;
   // Attests that the disk was not restored, which confirms this process under the restart rule.
-  void confirm_process(absl::AnyInvocable<void(bool was_confirmed)> callback);
+  virtual void confirm_process(absl::AnyInvocable<void(bool was_confirmed)> callback) = 0;
   // Refuses new submissions, waits for the pending ones, hands the sequencer's role over and leaves
   // the view. Gives up after quorum_loss_timeout. The callback always receives OK.
-  void leave_group(StatusCallback callback);
+  virtual void leave_group(StatusCallback callback) = 0;
   // For these three, see CheckpointLeases. `connection` expires when the client's has closed.
-  void begin_backup(std::weak_ptr<const void> connection, ManifestHandler handle_manifest);
-  void read_backup(std::weak_ptr<const void> connection, const CheckpointRead& read,
-                   ChunkHandler handle_chunk);
-  void update_backup(std::uint64_t checkpoint_id, bool is_complete,
-                     ManifestHandler handle_manifest);
+  virtual void begin_backup(std::weak_ptr<const void> connection,
+                            ManifestHandler handle_manifest) = 0;
+  virtual void read_backup(std::weak_ptr<const void> connection, const CheckpointRead& read,
+                           ChunkHandler handle_chunk) = 0;
+  virtual void update_backup(std::uint64_t checkpoint_id, bool is_complete,
+                             ManifestHandler handle_manifest) = 0;
   // Keeps the log from this entry on while disk space allows, for archiving. Zero removes the pin.
   // The second pin is for an archiver that may never start, and yields before any query suffers.
   // A call before start() precedes the first eviction.
-  void pin_log(SequenceNumber first_sequence_number, SequenceNumber yielding_sequence_number);
+  virtual void pin_log(SequenceNumber first_sequence_number,
+                       SequenceNumber yielding_sequence_number) = 0;
   // Joiners prefer other donors to a degraded node. Precondition: start() has been called.
-  void set_degraded(bool is_degraded);
-
- private:
-  class Implementation;
-  explicit Replica(std::unique_ptr<Implementation> implementation);
-
-  std::unique_ptr<Implementation> implementation_;
+  virtual void set_degraded(bool is_degraded) = 0;
 };
 
 }  // namespace quorate

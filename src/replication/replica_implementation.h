@@ -19,27 +19,59 @@
 #include "replication/replica.h"
 #include "replication/transfer/donor.h"
 #include "replication/transfer/joiner.h"
+#include "replication/tree/stream_server.h"
 #include "transport/network.h"
 
 namespace quorate {
 
-// Connects the parts. Every input is an event on the protocol thread; after a burst of events, one
-// step lets each part act on the new state.
-class Replica::Implementation {
+// A node of the view. It connects the parts. Every input is an event on the protocol thread; after
+// a burst of events, one step lets each part act on the new state.
+class Voter final : public Replica {
  public:
-  Implementation(const ReplicaOptions& options, const ReplicaEnvironment& environment,
-                 ReplicaHooks hooks, RecoveredNode recovered, const std::mt19937_64& random);
+  Voter(const ReplicaOptions& options, const ReplicaEnvironment& environment, ReplicaHooks hooks,
+        RecoveredNode recovered, const std::mt19937_64& random);
+
+  void set_forwarded_request_handler(ForwardedRequestHandler handler) override;
+  void start() override;
+  [[nodiscard]] NodeState get_state() const override;
+  [[nodiscard]] bool can_serve_stale_reads() const override;
+  [[nodiscard]] ClusterVersion get_cluster_version() const override;
+  [[nodiscard]] WallTime estimate_earliest_time() const override;
+  [[nodiscard]] WallTime estimate_lifetime_start() const override;
+  [[nodiscard]] ReplicaStatus get_status() const override;
+  void submit_write_set(WriteSet write_set, OutcomeCallback callback) override;
+  void submit_forwarded_request(std::string request, OutcomeCallback callback) override;
+  void submit_marker(std::string payload, OutcomeCallback callback) override;
+  void submit_barrier(BarrierScope scope, OutcomeCallback callback) override;
+  void send_direct_message(NodeId destination, std::string payload) override;
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(
+      SequenceNumber after, SequenceNumber through) const override;
+  [[nodiscard]] std::optional<WallTime> read_entry_timestamp(
+      SequenceNumber sequence_number) const override;
+  void initialize_cluster(StatusCallback callback) override;
+  void change_configuration(ConfigurationEdit edit, StatusCallback callback,
+                            std::string mutations) override;
+  void move_sequencer(NodeId node, StatusCallback callback) override;
+  void confirm_process(absl::AnyInvocable<void(bool was_confirmed)> callback) override;
+  void leave_group(StatusCallback callback) override;
+  void begin_backup(std::weak_ptr<const void> connection, ManifestHandler handle_manifest) override;
+  void read_backup(std::weak_ptr<const void> connection, const CheckpointRead& read,
+                   ChunkHandler handle_chunk) override;
+  void update_backup(std::uint64_t checkpoint_id, bool is_complete,
+                     ManifestHandler handle_manifest) override;
+  void pin_log(SequenceNumber first_sequence_number,
+               SequenceNumber yielding_sequence_number) override;
+  void set_degraded(bool is_degraded) override;
 
  private:
-  friend class Replica;
-
-  void start();
+  void start_protocol();
   void submit(Submission submission, OutcomeCallback callback, BarrierScope barrier_scope = {});
   void run_event(absl::FunctionRef<void()> handle_event);
   void read_clock();
   void handle_tick();
   void start_disk_maintenance();
   void handle_message(NodeId sender, const SharedBytes& bytes);
+  void handle_child_message(NodeId sender, const SharedBytes& bytes);
   void handle_relayed_batch(const RelayedBatch& batch);
   void run_step();
   void trace_commits();
@@ -87,8 +119,10 @@ class Replica::Implementation {
       {options_, thread_, group_, environment_.log, environment_.storage,
        environment_.maintenance_executor, counters_, load_},
       log_writer_};
-  TransferBudget transfer_budget_{{options_, thread_, group_, counters_}};
-  CheckpointLeases leases_{{options_, thread_, group_, environment_.storage,
+  TreeContext tree_context_{
+      {options_, thread_, group_, environment_.storage, environment_.background_executor}};
+  TransferBudget transfer_budget_{{options_, thread_, tree_context_, counters_}};
+  CheckpointLeases leases_{{options_, thread_, tree_context_, environment_.storage,
                             environment_.background_executor, transfer_budget_}};
   Donor donor_{{options_, thread_, group_, sender_, environment_.network, environment_.log,
                 environment_.storage, environment_.background_executor,
@@ -112,6 +146,8 @@ class Replica::Implementation {
       {options_, thread_, group_}, applier_, origin_, node_state_, status_publisher_};
   PeerDirectory peer_directory_{{options_, thread_, group_, environment_.network}};
   std::optional<Sequencer> sequencer_;
+  // Unless the environment lacks a tree_network.
+  std::optional<StreamServer> stream_server_;
 
   bool is_step_posted_ = false;
   DeferredEvents deferred_events_;

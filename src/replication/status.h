@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -68,6 +69,36 @@ struct ReplicaCounters {
   SlowCommitStatistics slow_commits;
 };
 
+// A node of kind "replica", as the catalog has it. The weight of its descriptor is zero.
+struct RegisteredReplica {
+  NodeDescriptor descriptor;
+  // Like ViewNode::index, and distinct from those.
+  std::uint8_t index = 0;
+
+  bool operator==(const RegisteredReplica&) const = default;
+  void serialize(auto& archive) { archive(descriptor, index); }
+};
+
+// Ascending by index.
+using ReplicaRegistry = std::vector<RegisteredReplica>;
+
+// A node's position in the tree that carries the stable entries to the nodes of kind "replica".
+struct TreeStatus {
+  bool is_replica = false;
+  // Empty for a voter, and while no node has accepted this one.
+  std::string parent_name;
+  // The number of links between this node and a voter.
+  std::uint32_t depth = 0;
+  // Why no node has accepted this one, if one has given a reason.
+  std::string refusal;
+  // It holds entries that the cluster's history lacks.
+  bool has_diverged = false;
+  std::uint64_t parent_change_count = 0;
+  std::vector<PeerSummary> children;
+  // Null until it has been read.
+  std::shared_ptr<const ReplicaRegistry> registry;
+};
+
 struct ReplicaStatus {
   NodeState state = NodeState::uninitialized;
   BootId boot;
@@ -95,6 +126,7 @@ struct ReplicaStatus {
   bool is_disk_stalled = false;
   std::optional<TransferStatus> last_transfer;
   std::vector<PeerSummary> peers;
+  TreeStatus tree;
   ReplicaCounters counters;
 };
 

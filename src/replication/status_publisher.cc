@@ -53,6 +53,7 @@ void StatusPublisher::publish_status(NodeState state) {
       .log_byte_count = parts_.log.get_size(),
       .is_disk_stalled = group.is_disk_stalled(),
       .last_transfer = transfer_progress_.get_status(),
+      .tree = tree_status_,
       .counters = parts_.counters};
   for (const auto& [node, peer] : group.get_peers()) {
     const MemberStatus& peer_status = peer.get_status();

@@ -38,6 +38,7 @@ class StatusPublisher {
         transfer_progress_(transfer_progress),
         handle_cluster_load_(std::move(handle_cluster_load)) {}
 
+  void set_tree_status(TreeStatus status) { tree_status_ = std::move(status); }
   void publish_status(NodeState state);
   // True once the published status is a few ticks old.
   [[nodiscard]] bool is_outdated() const { return parts_.thread.current_time >= next_status_time_; }
@@ -62,6 +63,7 @@ class StatusPublisher {
   MonotonicTime period_start_time_;
   std::uint64_t period_start_commit_count_ = 0;
   bool has_small_commits_ = false;
+  TreeStatus tree_status_;
   ExpiryLagMonitor expiry_lag_;
   // ClusterTime::earliest minus the monotonic time.
   std::atomic<Duration> earliest_time_offset_{Duration::zero()};

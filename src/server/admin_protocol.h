@@ -194,12 +194,22 @@ struct PruneAuditEventsRequest {
   void serialize(auto& archive) { archive(time); }
 };
 
+// Adds or replaces the node of kind "replica", or removes it. Idempotent. The response is an entry
+// at which the registry has the change.
+struct ChangeReplicaRequest {
+  using Response = SequenceNumber;
+  NodeDescriptor node;
+  bool is_removal = false;
+
+  void serialize(auto& archive) { archive(node, is_removal); }
+};
+
 using AdminRequest =
     std::variant<StatusRequest, InitializeRequest, StartVerifyRequest, ChecksumRequest,
                  ChangeNodeRequest, ReloadCertificatesRequest, BeginBackupRequest,
                  ReadBackupRequest, ReadLogRequest, BarrierRequest, ResetPasswordRequest,
                  ResumeExpiryRequest, ConfirmNodeRequest, UpdateBackupRequest,
                  ReloadConfigurationRequest, DrainNodeRequest, MoveSequencerRequest,
-                 PruneAuditEventsRequest, BeginIncrementalBackupRequest>;
+                 PruneAuditEventsRequest, BeginIncrementalBackupRequest, ChangeReplicaRequest>;
 
 }  // namespace quorate

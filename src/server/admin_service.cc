@@ -8,6 +8,7 @@
 #include "common/status_macros.h"
 #include "replication/entry.h"
 #include "replication/expiry_clock.h"
+#include "replication/tree/replica_registry.h"
 #include "server/configuration_reloader.h"
 #include "server/errors.h"
 #include "sql/ddl/bootstrap.h"
@@ -96,6 +97,37 @@ absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_ma
       }
     }
   }
+}
+
+absl::StatusOr<SequenceNumber> change_replica(const AdminService::Dependencies& node,
+                                              const ChangeReplicaRequest& request) try {
+  const std::string& name = request.node.name;
+  Transaction transaction = node.transaction_manager.begin({.is_linearizable = true});
+  if (transaction.get_cluster_version() < ClusterVersion::v6) {
+    return absl::FailedPreconditionError("replicas need every node to run release 0.6 or later");
+  }
+  std::string value;
+  ReplicaRegistry registry = transaction.get(replica_registry_key, value)
+                                 ? decode<ReplicaRegistry>(value)
+                                 : ReplicaRegistry();
+  if (request.is_removal) {
+    std::erase_if(registry, [&](const auto& replica) { return replica.descriptor.name == name; });
+  } else if (node.replica.get_status().view.has_replica(make_node_id(name))) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is a voter of the cluster; remove it before adding it as a replica", name));
+  } else {
+    QUORATE_RETURN_IF_ERROR(register_replica(registry, request.node));
+  }
+  transaction.put(replica_registry_key, encode(registry));
+  audit_command(transaction, node.name, "NODE CHANGE",
+                request.is_removal
+                    ? "remove replica " + name
+                    : fmt::format("configure replica {} with site={} peer_address={}", name,
+                                  request.node.site, request.node.peer_address));
+  return transaction.commit();
+} catch (const TransactionError& error) {
+  // The request is idempotent, so the client repeats it.
+  return absl::UnavailableError(error.what());
 }
 
 std::string format_utc_time(WallTime time) {
@@ -282,6 +314,12 @@ void AdminService::serve_request(const ChangeNodeRequest& request, AdminResponde
       sql::encode_audit_mutations({.node_name = node_.name,
                                    .command_tag = "NODE CHANGE",
                                    .statement = describe_node_change(request)}));
+}
+
+void AdminService::serve_request(const ChangeReplicaRequest& request,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
+  run_for_client(connection, std::move(responder),
+                 [this, request] { return change_replica(node_, request); });
 }
 
 void AdminService::serve_request(const ConfirmNodeRequest& /*request*/,

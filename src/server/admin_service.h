@@ -54,6 +54,8 @@ class AdminService {
   void serve_request(const StartVerifyRequest& request, AdminResponder responder) const;
   void serve_request(const ChecksumRequest& request, AdminResponder responder) const;
   void serve_request(const ChangeNodeRequest& request, AdminResponder responder) const;
+  void serve_request(const ChangeReplicaRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
   void serve_request(const ConfirmNodeRequest& request, AdminResponder responder) const;
   void serve_request(const ReloadCertificatesRequest& request, AdminResponder responder);
   template <typename Request>

@@ -96,6 +96,7 @@ NodeStatus ClusterClient::fetch_status(const std::string& node_name) {
   }
   return {{"name", node_name},
           {"site", configuration_.get_node(node_name).site},
+          {"kind", configuration_.get_node(node_name).is_replica ? "replica" : "voter"},
           {"state", "unreachable"},
           {"error", get_message(document.status())},
           {"is_refusing", is_refusal_of_running_node(document.status())}};
@@ -117,9 +118,11 @@ std::vector<NodeStatus> ClusterClient::fetch_all_statuses() {
 NodeStatus ClusterClient::find_synced_node() {
   const std::vector<NodeStatus> statuses = fetch_all_statuses();
   const NodeStatus& best = *std::ranges::max_element(statuses, {}, [](const NodeStatus& status) {
-    return std::pair(status["state"] == "synced", status.value("is_sequencer", false));
+    const bool is_voter = !is_replica_status(status);
+    return std::tuple(is_voter && status["state"] == "synced", status.value("is_sequencer", false),
+                      is_voter);
   });
-  if (best["state"] != "synced") {
+  if (best["state"] != "synced" || is_replica_status(best)) {
     throw OperationError("no node is synced; {}", describe_state(best));
   }
   if (best["cluster_name"] != configuration_.cluster_name) {

@@ -15,8 +15,12 @@
 namespace quorate {
 
 // The document of GET /status. That of a node which did not answer has only `name`, `site`,
-// `error` and the `state` "unreachable".
+// `kind`, `error` and the `state` "unreachable".
 using NodeStatus = nlohmann::ordered_json;
+
+[[nodiscard]] inline bool is_replica_status(const NodeStatus& status) {
+  return status.value("kind", "voter") == "replica";
+}
 
 // Calls the configured nodes with the administrator's certificate. Calls to different nodes may
 // run concurrently.
@@ -42,7 +46,7 @@ class ClusterClient {
   NodeStatus fetch_status(const std::string& node_name);
   // In the order of the configuration file.
   std::vector<NodeStatus> fetch_all_statuses();
-  // Returns the status of a synced node, the sequencer if it answers. Throws OperationError if
+  // Returns the status of a synced voter, the sequencer if it answers. Throws OperationError if
   // there is none.
   NodeStatus find_synced_node();
   // Throws OperationError, with the node's last state, after `timeout`.

@@ -12,6 +12,7 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include "replication/tree/replica_registry.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -364,13 +365,21 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
   node.settings = defaults;
   reader.read_name("name", node.name);
   reader.read_name("site", node.site);
-  if (const toml::node* kind = reader.find_value("kind");
-      kind != nullptr && kind->value_exact<std::string>() != "voter") {
-    reader.reject_value(
-        "kind",
-        R"(expected "voter"; replicas and witnesses are not supported, but a node with weight = 0 holds the data without a vote)");
+  reader.read_string(
+      "kind", node.is_replica, R"(expected "voter" or "replica"; witnesses are not supported)",
+      [](const std::string& text) {
+        return text == "voter" || text == "replica" ? std::optional(text == "replica")
+                                                    : std::nullopt;
+      });
+  reader.read_boolean("read_only", node.is_read_only);
+  if (node.is_replica && !node.is_read_only) {
+    reader.reject_value("kind", "a replica does not forward writes, so it needs read_only = true");
   }
+  node.weight = node.is_replica ? 0 : 1;
   reader.read_integer("weight", node.weight, 0, 1000);
+  if (node.is_replica && node.weight != 0) {
+    reader.reject_value("weight", R"(a node with kind = "replica" has no vote)");
+  }
   reader.read_address("peer_address", node.peer_address);
   reader.read_address("sql_address", node.sql_address);
   reader.read_address("http_address", node.http_address);
@@ -390,6 +399,17 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
     reader.check_keys({"audit_log_file"});
   }
   check_conflicts(reader, configuration.nodes, node);
+}
+
+std::vector<NodeDescriptor> list_descriptors(const std::vector<NodeConfiguration>& nodes,
+                                             bool is_replica) {
+  std::vector<NodeDescriptor> descriptors;
+  for (const NodeConfiguration& node : nodes) {
+    if (node.is_replica == is_replica) {
+      descriptors.push_back(node.to_descriptor());
+    }
+  }
+  return descriptors;
 }
 
 std::optional<std::string> parse_s3_url(const std::string& text) {
@@ -463,9 +483,11 @@ const RepositoryConfiguration& Configuration::get_repository(std::string_view na
 }
 
 std::vector<NodeDescriptor> Configuration::get_descriptors() const {
-  std::vector<NodeDescriptor> descriptors(nodes.size());
-  std::ranges::transform(nodes, descriptors.begin(), &NodeConfiguration::to_descriptor);
-  return descriptors;
+  return list_descriptors(nodes, /*is_replica=*/false);
+}
+
+std::vector<NodeDescriptor> Configuration::get_replica_descriptors() const {
+  return list_descriptors(nodes, /*is_replica=*/true);
 }
 
 std::size_t Configuration::count_nodes_on_host(const NodeConfiguration& node) const {
@@ -498,11 +520,16 @@ Configuration parse_configuration(std::string_view text, const std::filesystem::
     reader.reject_value("nodes", "expected one [[nodes]] table per node");
   }
   for (const toml::node& node : *nodes->as_array()) {
-    if (configuration.nodes.size() > max_weighted_node_count) {
+    read_node(TableReader(*node.as_table(), path), defaults, configuration);
+    const std::size_t replica_count =
+        std::ranges::count(configuration.nodes, true, &NodeConfiguration::is_replica);
+    if (replica_count > max_replica_count) {
+      reader.reject_value("nodes", fmt::format("expected at most {} replicas", max_replica_count));
+    }
+    if (configuration.nodes.size() - replica_count > max_weighted_node_count + 1) {
       reader.reject_value("nodes", fmt::format("expected at most {} nodes and one with weight 0",
                                                max_weighted_node_count));
     }
-    read_node(TableReader(*node.as_table(), path), defaults, configuration);
   }
   const std::size_t weighted_count = std::ranges::count_if(
       configuration.nodes, [](const NodeConfiguration& node) { return node.weight > 0; });

@@ -55,6 +55,9 @@ struct NodeSettings {
 struct NodeConfiguration {
   std::string name;
   std::string site;
+  // kind = "replica". Its weight is zero.
+  bool is_replica = false;
+  bool is_read_only = false;
   std::uint32_t weight = 1;
   HostAndPort peer_address;
   HostAndPort sql_address;
@@ -103,7 +106,9 @@ struct Configuration {
   // Throws OperationError, listing the names, if there is no such node.
   [[nodiscard]] const NodeConfiguration& get_node(std::string_view name) const;
   [[nodiscard]] const RepositoryConfiguration& get_repository(std::string_view name) const;
+  // Of the voters, in the order of the file.
   [[nodiscard]] std::vector<NodeDescriptor> get_descriptors() const;
+  [[nodiscard]] std::vector<NodeDescriptor> get_replica_descriptors() const;
   // Includes `node` itself.
   [[nodiscard]] std::size_t count_nodes_on_host(const NodeConfiguration& node) const;
 };

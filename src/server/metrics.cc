@@ -73,6 +73,18 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
                       {{"state", std::string(get_state_name(state))}});
   }
   metrics.add_value("quorate_is_sequencer", "1 on the sequencer", status.is_sequencer);
+  const TreeStatus& tree = status.tree;
+  metrics.add_value("quorate_is_replica", "1 on a node of kind replica", tree.is_replica);
+  metrics.add_value("quorate_registered_replicas", "Nodes of kind replica in the cluster",
+                    tree.registry ? tree.registry->size() : 0);
+  metrics.add_value("quorate_tree_children", "Replicas that follow this node",
+                    tree.children.size());
+  metrics.add_value("quorate_tree_depth", "Links between this node and a voter", tree.depth);
+  metrics.add_value("quorate_tree_parent_changes_total", "Parents that have accepted this replica",
+                    tree.parent_change_count);
+  metrics.add_value("quorate_has_diverged_history",
+                    "1 while this replica holds entries that the cluster's history lacks",
+                    tree.has_diverged);
   metrics.add_value("quorate_epoch", "Epoch of the last entry", status.last_position.epoch.value);
   metrics.add_value("quorate_configured_nodes", "Nodes in the configuration",
                     status.view.nodes.size());

@@ -11,6 +11,7 @@
 #include "replication/lock_wiring.h"
 #include "replication/ordering/batch_replay.h"
 #include "replication/recovery/recovery.h"
+#include "replication/tree/replica_registry.h"
 #include "runtime/background_tasks.h"
 #include "runtime/scheduler_slice.h"
 #include "server/allocator.h"
@@ -98,9 +99,11 @@ void Node::open_data_directory() {
     data_directory_.quarantine_storage();
     data_directory_.clear_flag(DirectoryFlag::diverged);
   }
-  data_directory_.open_stores(
-      resources_, configuration_.nodes.size() > 1 ? DamagePolicy::rebuild : DamagePolicy::refuse,
-      [this] { handle_storage_damage(); });
+  data_directory_.open_stores(resources_,
+                              node_.is_replica || configuration_.get_descriptors().size() > 1
+                                  ? DamagePolicy::rebuild
+                                  : DamagePolicy::refuse,
+                              [this] { handle_storage_damage(); });
 }
 
 // The next start reads the file again, and a snapshot replaces the storage if that fails. The node
@@ -119,7 +122,9 @@ void Node::handle_storage_damage() {
   const std::size_t synced_count = std::ranges::count_if(status.view.nodes, is_synced_peer);
   const bool are_all_peers_synced =
       synced_count > 0 && synced_count + 1 == status.view.nodes.size();
-  if ((are_all_peers_synced || Quorum::from_selection(status.view, is_synced_peer).is_complete()) &&
+  const bool has_parent = !status.tree.parent_name.empty();
+  if ((has_parent || are_all_peers_synced ||
+       Quorum::from_selection(status.view, is_synced_peer).is_complete()) &&
       !is_damaged_.exchange(true)) {
     request_restart_();
   }
@@ -154,6 +159,8 @@ void Node::handle_apply_stall() {
 ReplicaOptions Node::make_replica_options() const {
   ReplicaOptions options{.node_name = node_.name,
                          .nodes = configuration_.get_descriptors(),
+                         .replicas = configuration_.get_replica_descriptors(),
+                         .is_tree_replica = node_.is_replica,
                          .random_seed = generate_random_id(),
                          .log_retention_byte_count = node_.settings.log_retention_size,
                          .transfer_bytes_per_second = node_.settings.transfer_rate_limit};
@@ -182,6 +189,7 @@ void Node::open_replica() {
       {.cluster_name = configuration_.cluster_name,
        .local_node = {make_node_id(node_.name), node_.name, node_.site,
                       format_address(node_.peer_address)},
+       .role = node_.is_replica ? CertificateRole::replica : CertificateRole::node,
        .credentials = credentials_,
        .admin_handler = handle_admin_request,
        .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit())},
@@ -228,7 +236,8 @@ void Node::open_replica() {
                                           .compression_executor = compression_thread_,
                                           .maintenance_executor = maintenance_thread_,
                                           .runtime_directory = runtime_directory_.get(),
-                                          .kernel_boot_id = read_kernel_boot_id()},
+                                          .kernel_boot_id = read_kernel_boot_id(),
+                                          .tree_network = &network_->get_tree_network()},
                                          std::move(hooks)));
 }
 
@@ -242,6 +251,7 @@ void Node::start_services() {
   peer_calls_ = std::make_unique<PeerCalls>(*replica_, make_node_id(node_.name));
   sql::EngineOptions engine_options{
       .node_name = node_.name,
+      .is_read_only = node_.is_read_only,
       .call_peers = std::bind_front(&PeerCalls::call_peers, peer_calls_.get()),
       .get_node_index = [this] { return get_node_index(); },
       .get_log_status =
@@ -393,6 +403,13 @@ void Node::stop_threads() {
 // The files that the nodes have read differ after a node change, so they are only a fallback. The
 // latest view may lack this node although its removal never commits.
 std::int32_t Node::get_node_index() const {
+  if (node_.is_replica) {
+    const auto registry = replica_->get_status().tree.registry;
+    const RegisteredReplica* replica =
+        registry ? find_replica(*registry, make_node_id(node_.name)) : nullptr;
+    // Without one, the node is not synced and admits no session.
+    return replica != nullptr ? replica->index : first_replica_index - 1;
+  }
   const View view = decode_applied_view(data_directory_.get_storage().get_applied_state());
   const ViewNode* node = view.find_node(make_node_id(node_.name));
   if (node != nullptr && node->index) {
@@ -420,6 +437,7 @@ NodeReport Node::collect_report() const {
           .backups = admin_service_->get_backup_statistics(),
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget,
+          .is_read_only = node_.is_read_only,
           .is_drained = drain_controller_->is_draining(),
           .is_degraded = degradation_monitor_->is_degraded()};
 }

@@ -53,6 +53,29 @@ Json describe_member(const MemberSummary& member) {
           {"applied_sequence_number", member.applied_sequence_number.value}};
 }
 
+Json describe_tree(const TreeStatus& tree) {
+  Json children = Json::array();
+  std::ranges::transform(tree.children, std::back_inserter(children), &PeerSummary::name);
+  return {{"parent", tree.parent_name.empty() ? Json() : Json(tree.parent_name)},
+          {"depth", tree.depth},
+          {"children", std::move(children)},
+          {"has_diverged", tree.has_diverged},
+          {"refusal", tree.refusal.empty() ? Json() : Json(tree.refusal)}};
+}
+
+Json describe_replicas(const TreeStatus& tree) {
+  Json replicas = Json::array();
+  if (tree.registry) {
+    for (const auto& [descriptor, index] : *tree.registry) {
+      replicas.push_back({{"name", descriptor.name},
+                          {"site", descriptor.site},
+                          {"peer_address", descriptor.peer_address},
+                          {"index", index}});
+    }
+  }
+  return replicas;
+}
+
 Json describe_link(const LinkStatistics& link) {
   return {{"peer", link.peer_name},
           {"is_connected", link.is_connected},
@@ -74,7 +97,8 @@ std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
   std::vector<MemberSummary> members;
   for (const ViewNode& node : status.view.nodes) {
     MemberSummary member{.descriptor = node.descriptor,
-                         .state = "unreachable",
+                         // A replica has no link to the voters, except perhaps to its parent.
+                         .state = status.tree.is_replica ? "unknown" : "unreachable",
                          .is_sequencer = is_view_current && node.id == status.view.sequencer,
                          .is_member = is_view_current && node.member_boot,
                          .is_voter = node.is_voter};
@@ -116,6 +140,8 @@ std::string format_status_json(const NodeReport& report) {
   const Json document = {
       {"name", report.node.name},
       {"site", report.node.site},
+      {"kind", status.tree.is_replica ? "replica" : "voter"},
+      {"is_read_only", report.is_read_only},
       {"cluster_name", report.cluster_name},
       {"cluster_id", fmt::to_string(status.view.cluster_id.value)},
       {"version", QUORATE_VERSION},
@@ -154,6 +180,8 @@ std::string format_status_json(const NodeReport& report) {
       {"commit_wait",
        {{"upper_bounds_seconds", bounds}, {"counts", report.transactions.commit_wait_counts}}},
       {"nodes", std::move(nodes)},
+      {"replicas", describe_replicas(status.tree)},
+      {"tree", describe_tree(status.tree)},
       {"file_nodes", std::move(file_node_names)},
       {"links", std::move(links)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);

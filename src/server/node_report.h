@@ -32,6 +32,7 @@ struct NodeReport {
   BackupStatistics backups;
   WallTime certificate_expiry_time;
   std::uint64_t memory_budget = 0;
+  bool is_read_only = false;
   bool is_drained = false;
   bool is_degraded = false;
 };
@@ -44,7 +45,7 @@ std::string format_metrics(const NodeReport& report);
 // One configured node, as the local node sees it.
 struct MemberSummary {
   NodeDescriptor descriptor;
-  // A NodeState's name, or "unreachable".
+  // A NodeState's name, "unreachable", or on a replica "unknown".
   std::string_view state;
   bool is_sequencer = false;
   bool is_member = false;

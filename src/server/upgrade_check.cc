@@ -42,7 +42,7 @@ void refuse_unsupported_rolling_upgrade(const Configuration& configuration,
   }
   std::vector<PeerAddress> peers;
   for (const NodeConfiguration& peer : configuration.nodes) {
-    if (peer.name != node.name) {
+    if (peer.name != node.name && !peer.is_replica) {
       peers.push_back({.name = peer.name, .address = format_address(peer.peer_address)});
     }
   }

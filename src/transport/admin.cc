@@ -21,7 +21,9 @@ class TlsAdminClient final : public AdminClient {
       : node_name_(node_name),
         address_(address),
         connection_(
-            std::make_shared<TlsConnection>(asio::ip::tcp::socket(io_context_), credentials)) {}
+            std::make_shared<TlsConnection>(asio::ip::tcp::socket(io_context_), credentials)) {
+    connection_->accept_replica_as_server();
+  }
 
   absl::Status open_connection(Duration timeout) {
     absl::Status status =

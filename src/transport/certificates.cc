@@ -230,7 +230,7 @@ absl::StatusOr<std::vector<fs::path>> create_missing_certificates(const fs::path
     const auto& [leaf_cluster_name, role, name] = leaf.identity;
     write_key_pair(
         generate_leaf({leaf_cluster_name, get_role_name(role), name},
-                      role == CertificateRole::node ? "serverAuth,clientAuth" : "clientAuth",
+                      role == CertificateRole::admin ? "clientAuth" : "serverAuth,clientAuth",
                       leaf.host_names, authority),
         leaf.files);
     created_paths.push_back(leaf.files.certificate);
@@ -317,7 +317,8 @@ absl::StatusOr<std::vector<fs::path>> create_certificates(
       status.Update(
           absl::InvalidArgumentError(fmt::format(R"(node name "{}" contains "/")", node.name)));
     }
-    leaves.push_back({.identity = {std::string(cluster_name), CertificateRole::node, node.name},
+    const CertificateRole role = node.is_replica ? CertificateRole::replica : CertificateRole::node;
+    leaves.push_back({.identity = {std::string(cluster_name), role, node.name},
                       .host_names = node.host_names,
                       .files = get_node_credential_files(credentials_directory, node.name)});
   }

@@ -26,6 +26,7 @@ struct NodeCertificateRequest {
   std::string name;
   // DNS names and IP addresses that SQL clients verify with sslmode=verify-full.
   std::vector<std::string> host_names;
+  bool is_replica = false;
 };
 
 // Creates the directory and whichever of the authority, administrator and node certificates do not

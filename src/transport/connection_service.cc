@@ -289,6 +289,8 @@ class AsioConnectionService final : public ConnectionService {
         asio::io_context& io_context = stream_threads_.get_context(next_admin_thread_index_++);
         connection->move_to_context(io_context);
         spawn_task(io_context, serve_admin_calls(std::move(connection), &io_context));
+      } else if (identity.role == CertificateRole::replica) {
+        listener_.accept_tree_connection(make_node_id(identity.name), std::move(connection));
       } else if (hello->stream_group_id != 0) {
         receive_stream(make_node_id(identity.name), *hello, std::move(connection));
       }

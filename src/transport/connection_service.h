@@ -14,6 +14,8 @@
 
 namespace quorate {
 
+class TlsConnection;
+
 // The outcome of one handshake: a key for the client's datagrams to the server.
 struct KeyAgreement {
   PacketKey key;
@@ -54,6 +56,9 @@ class ConnectionService {
     virtual void handle_not_configured_reply(const PeerAddress& peer) = 0;
     virtual void handle_admin_request(std::string request, AdminConnectionToken connection,
                                       AdminResponder responder) = 0;
+    // From a node of kind "replica", after the exchange of hellos.
+    virtual void accept_tree_connection(NodeId child,
+                                        std::shared_ptr<TlsConnection> connection) = 0;
     virtual bool is_peer_configured(NodeId peer) = 0;
     // Returns false if the message must be offered again later.
     virtual bool deliver_stream_message(NodeId sender, const SharedBytes& message) = 0;

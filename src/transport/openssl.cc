@@ -63,7 +63,8 @@ std::string get_subject_attribute(const X509& certificate, int nid) {
 
 absl::StatusOr<Identity> get_certificate_identity(const X509& certificate) {
   const std::string role_name = get_subject_attribute(certificate, NID_organizationalUnitName);
-  for (const CertificateRole role : {CertificateRole::node, CertificateRole::admin}) {
+  for (const CertificateRole role :
+       {CertificateRole::node, CertificateRole::admin, CertificateRole::replica}) {
     if (role_name == get_role_name(role)) {
       return Identity{.cluster_name = get_subject_attribute(certificate, NID_organizationName),
                       .role = role,
@@ -71,12 +72,14 @@ absl::StatusOr<Identity> get_certificate_identity(const X509& certificate) {
     }
   }
   return absl::PermissionDeniedError(
-      fmt::format(R"(the certificate's subject has OU="{}", expected "node" or "admin")",
+      fmt::format(R"(the certificate's subject has OU="{}", expected "node", "replica" or "admin")",
                   absl::CEscape(role_name)));
 }
 
 const char* get_role_name(CertificateRole role) {
-  return role == CertificateRole::node ? "node" : "admin";
+  return role == CertificateRole::node      ? "node"
+         : role == CertificateRole::replica ? "replica"
+                                            : "admin";
 }
 
 }  // namespace quorate

@@ -19,6 +19,7 @@
 #include "transport/handshake.h"
 #include "transport/link_keys.h"
 #include "transport/message_router.h"
+#include "transport/tree_network.h"
 
 namespace quorate {
 namespace {
@@ -65,11 +66,18 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   ~UdpPeerNetwork() override {
     loop_.stop();
+    // A connection of the tree must not outlive the thread context that has accepted it.
+    if (tree_network_) {
+      tree_network_->close_network();
+    }
     connections_.reset();
   }
 
+  Network& get_tree_network() override { return *tree_network_; }
+
   absl::Status bind_sockets(std::shared_ptr<TlsCredentials> credentials,
                             std::size_t queue_byte_limit) {
+    tree_network_ = make_tree_network(credentials, protocol_executor_);
     auto connections = ConnectionService::create(local_node_, std::move(credentials), boot_id_,
                                                  queue_byte_limit, *this);
     if (!connections.ok()) {
@@ -307,6 +315,10 @@ class UdpPeerNetwork final : public PeerNetwork,
         (*handler)(std::move(request), std::move(connection), std::move(responder));
       }
     });
+  }
+
+  void accept_tree_connection(NodeId child, std::shared_ptr<TlsConnection> connection) override {
+    tree_network_->accept_connection(child, std::move(connection));
   }
 
   bool is_peer_configured(NodeId peer) override {
@@ -601,6 +613,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
   const std::shared_ptr<DeliveryQueue> stream_deliveries_;
+  std::unique_ptr<TreeNetwork> tree_network_;
   std::unique_ptr<ConnectionService> connections_;
   // Watches the socket and sends the outbox. Handshakes always use loop_.
   std::atomic<EpollLoop*> serving_loop_ = &loop_;
@@ -638,7 +651,7 @@ class UdpPeerNetwork final : public PeerNetwork,
 
 absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::start(PeerNetworkOptions options,
                                                                 EpollLoop& protocol_executor) {
-  const Identity expected{options.cluster_name, CertificateRole::node, options.local_node.name};
+  const Identity expected{options.cluster_name, options.role, options.local_node.name};
   const Identity& identity = options.credentials->get_identity();
   if (identity != expected) {
     return absl::FailedPreconditionError(fmt::format("the certificate identifies {}, expected {}",

@@ -19,7 +19,9 @@ struct PeerNetworkOptions {
   std::string cluster_name;
   // The node listens on local_node.address, for TCP and for UDP.
   PeerAddress local_node;
-  // Must hold the node certificate of local_node.name in cluster_name.
+  // CertificateRole::replica for a node of that kind, which must not call set_peers().
+  CertificateRole role = CertificateRole::node;
+  // Must hold the certificate of local_node.name in cluster_name, with that role.
   std::shared_ptr<TlsCredentials> credentials;
   // Invoked on the protocol thread's executor.
   AdminHandler admin_handler;
@@ -59,6 +61,8 @@ class PeerNetwork : public Network {
 
   // One element per peer. Thread-safe.
   [[nodiscard]] virtual std::vector<LinkStatistics> get_link_statistics() const = 0;
+  // See TreeNetwork. It shares the peer port.
+  [[nodiscard]] virtual Network& get_tree_network() = 0;
 };
 
 }  // namespace quorate

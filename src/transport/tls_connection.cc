@@ -100,7 +100,9 @@ asio::awaitable<void> TlsConnection::authenticate_node(std::string node_name, st
                                                        HostResolver* resolver) {
   co_await connect_socket(std::move(address), resolver);
   const Identity identity = co_await run_handshake(asio::ssl::stream_base::client);
-  if (identity.role != CertificateRole::node || identity.name != node_name) {
+  const bool has_expected_role = identity.role == CertificateRole::node ||
+                                 (identity.role == CertificateRole::replica && accepts_replica_);
+  if (!has_expected_role || identity.name != node_name) {
     throw ConnectionError(absl::PermissionDeniedError(
         fmt::format(R"(the certificate identifies {} "{}", expected node "{}")",
                     get_role_name(identity.role), absl::CEscape(identity.name), node_name)));

@@ -90,6 +90,8 @@ class TlsConnection {
   [[nodiscard]] bool has_connected() const { return remote_endpoint_.port() != 0; }
   // Restricts connect() to addresses of this protocol's family.
   void set_address_family(boost::asio::ip::tcp protocol) { address_family_ = protocol.family(); }
+  // Lets connect() accept a node of kind "replica" too.
+  void accept_replica_as_server() { accepts_replica_ = true; }
 
  private:
   Awaitable<HostResolver::Addresses> resolve_host(std::string host, HostResolver* resolver);
@@ -105,6 +107,7 @@ class TlsConnection {
   boost::asio::ip::tcp::endpoint remote_endpoint_;
   int address_family_ = AF_UNSPEC;
   absl::Status failure_;
+  bool accepts_replica_ = false;
   bool has_received_hello_reply_ = false;
   std::string claimed_name_;
 };

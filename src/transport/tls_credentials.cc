@@ -141,7 +141,7 @@ absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
   }
   negotiate_cluster_version(**peer_context);
   auto expiry_time = verify_chain(**peer_context, files, **certificate, X509_PURPOSE_SSL_CLIENT);
-  if (expiry_time.ok() && identity->role == CertificateRole::node) {
+  if (expiry_time.ok() && identity->role != CertificateRole::admin) {
     expiry_time = verify_chain(**peer_context, files, **certificate, X509_PURPOSE_SSL_SERVER);
   }
   if (!expiry_time.ok()) {

@@ -13,7 +13,8 @@ struct ssl_ctx_st;  // OpenSSL's SSL_CTX
 
 namespace quorate {
 
-enum class CertificateRole : std::uint8_t { node, admin };
+// Only `node` admits its holder to the voters' links.
+enum class CertificateRole : std::uint8_t { node, admin, replica };
 
 // What a certificate says about its holder.
 struct Identity {

@@ -306,6 +306,12 @@ class Cluster:
         self._all_nodes.append(node)
         return node
 
+    def define_replica(self, site: str) -> Node:
+        """Like define_node, for a read-only node of kind "replica"."""
+        node = self.define_node(site)
+        node.settings |= {"kind": "replica", "read_only": True}
+        return node
+
     def write_configuration(self) -> None:
         """Writes quorate.toml, the missing certificates, and endpoints.json for quorate-bench."""
         text = _format_toml_keys(self.settings)

@@ -11,6 +11,7 @@
 #include "replication/commit_stages.h"
 #include "replication/messages.h"
 #include "replication/options.h"
+#include "replication/ordering/outcome_receiver.h"
 #include "replication/submission.h"
 
 namespace quorate {
@@ -27,7 +28,7 @@ struct LocalSubmission {
 // never ordered, and never will be.
 //
 // The applier's thread calls complete_submissions(), and the protocol thread everything else.
-class Origin {
+class Origin final : public OutcomeReceiver {
  public:
   // `options` and `group` must outlive the origin.
   Origin(const ReplicaOptions& options, const GroupMember& group, Epoch applied_epoch)
@@ -41,11 +42,11 @@ class Origin {
   void handle_gap(const SubmissionGap& gap, MonotonicTime current_time);
   // Takes outcomes by counter. Returns the times of the first of them, unless it was abandoned.
   std::optional<SubmissionTimes> complete_submissions(
-      std::span<std::pair<std::uint64_t, Outcome>> outcomes);
+      std::span<std::pair<std::uint64_t, Outcome>> outcomes) override;
   // Call it after the outcomes of the entries applied.
-  void set_applied_epoch(Epoch epoch);
+  void set_applied_epoch(Epoch epoch) override;
   // Ends every submission: with `unknown` if it may have an effect, otherwise with `refusal`.
-  void abandon_submissions(OutcomeKind refusal);
+  void abandon_submissions(OutcomeKind refusal) override;
 
   [[nodiscard]] bool awaits_log_entry() const {
     const std::scoped_lock lock(mutex_);

@@ -41,6 +41,15 @@ absl::Status make_released_error(std::uint64_t checkpoint_id) {
 
 }  // namespace
 
+void CheckpointLeases::LogPins::add_pins(SequenceNumber of_node, SequenceNumber of_backup) {
+  if (of_node) {
+    lower_pin(of_nodes, of_node);
+  }
+  if (of_backup) {
+    lower_pin(of_backups, of_backup);
+  }
+}
+
 CheckpointLeases::CheckpointLeases(const Dependencies& dependencies) : parts_(dependencies) {
   const LogIndex& log = parts_.group.get_log();
   for (auto& [node, checkpoint] : parts_.storage.take_leased_checkpoints()) {
@@ -255,7 +264,10 @@ CheckpointLeases::LogPins CheckpointLeases::update_leases() {
          (node ? !track_node(*lease) : lease->phase == Phase::sending_after_failure))) {
       lease = end_lease(lease);
     } else {
-      lower_pin(node ? pins.of_nodes : pins.of_backups, lease->first_needed_sequence_number);
+      const bool is_view_node =
+          node && parts_.group.classify_recipient(node) == RecipientKind::view_node;
+      lower_pin(is_view_node ? pins.of_nodes : pins.of_backups,
+                lease->first_needed_sequence_number);
       ++lease;
     }
   }
@@ -263,18 +275,15 @@ CheckpointLeases::LogPins CheckpointLeases::update_leases() {
 }
 
 bool CheckpointLeases::track_node(Lease& lease) {
-  const GroupMember& group = parts_.group;
+  const TransferContext& group = parts_.group;
   const NodeId node = lease.recipient.node;
-  if (const View& view = group.get_log().get_latest_view();
-      !view.nodes.empty() && !view.has_replica(node)) {
+  if (group.classify_recipient(node) == RecipientKind::removed) {
     return false;
   }
-  const auto peer = group.get_peers().find(node);
-  const ServiceStatus service =
-      peer == group.get_peers().end() ? ServiceStatus{} : peer->second.get_status().service;
-  const SequenceNumber next_sequence_number = service.applied_sequence_number + 1;
+  const TransferPeer peer = group.find_transfer_peer(node).value_or(TransferPeer{});
+  const SequenceNumber next_sequence_number = peer.applied_sequence_number + 1;
   if (next_sequence_number >= lease.first_needed_sequence_number) {
-    if (service.is_synced) {
+    if (peer.is_synced) {
       return false;
     }
     if (std::exchange(lease.phase, Phase::installed) != Phase::installed) {

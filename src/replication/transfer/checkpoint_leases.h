@@ -19,7 +19,7 @@ class CheckpointLeases {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    const GroupMember& group;
+    const TransferContext& group;
     Storage& storage;
     Executor& background_executor;
     TransferBudget& budget;
@@ -33,7 +33,11 @@ class CheckpointLeases {
   // The first entries that the recipients still need.
   struct LogPins {
     std::optional<SequenceNumber> of_nodes;
+    // And of the nodes outside the view.
     std::optional<SequenceNumber> of_backups;
+
+    // Zero stands for none.
+    void add_pins(SequenceNumber of_node, SequenceNumber of_backup);
   };
 
   explicit CheckpointLeases(const Dependencies& dependencies);

@@ -13,7 +13,7 @@
 #include "replication/protocol_thread.h"
 #include "replication/status.h"
 #include "replication/transfer/catch_up_priority.h"
-#include "replication/transfer/checkpoint_leases.h"
+#include "replication/transfer/checkpoint_donor.h"
 #include "replication/transfer/fetch_size_limiter.h"
 #include "storage/storage.h"
 #include "transport/network.h"
@@ -44,10 +44,10 @@ class Donor {
   explicit Donor(const Dependencies& dependencies) : parts_(dependencies) {}
 
   void handle_request(NodeId joiner, const BoundedFetchRequest& bounded_request);
-  void handle_request(NodeId joiner, const ManifestRequest& request,
-                      SequenceNumber applied_sequence_number);
-  void handle_request(NodeId joiner, const ChunkRequest& request);
-  void handle_request(NodeId joiner, const CheckpointChecksumRequest& request);
+  // For the requests of a SnapshotReceiver.
+  void handle_request(NodeId joiner, const auto&... request) {
+    checkpoints_.handle_request(joiner, request...);
+  }
   // Releases the pins of silent joiners, and returns the first entry that the others still need.
   [[nodiscard]] std::optional<SequenceNumber> update_pins();
 
@@ -62,14 +62,12 @@ class Donor {
   };
 
   [[nodiscard]] bool is_verified_in(Epoch epoch) const;
-  // Within a site, bandwidth costs less than the processor time to save it.
-  [[nodiscard]] bool should_compress_for(NodeId joiner) const;
   void send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches);
-  // Thread-safe. Replies leave in the order of the calls.
-  void send_reply(NodeId joiner, Channel channel, bool should_compress, PeerMessage reply,
-                  std::size_t donated_size);
 
   Dependencies parts_;
+  CheckpointDonor checkpoints_{{parts_.options, parts_.thread, parts_.group, parts_.sender,
+                                parts_.network, parts_.compression_executor, parts_.leases,
+                                parts_.counters}};
   std::map<NodeId, Pin> pins_;
 };
 

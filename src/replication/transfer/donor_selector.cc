@@ -24,14 +24,6 @@ HealthRank rank_health(const MemberStatus& status) {
 
 }  // namespace
 
-bool is_in_local_site(const GroupMember& group, NodeId node) {
-  const View& view = group.get_log().get_latest_view();
-  const ViewNode* local_node = view.find_node(group.get_identity().node);
-  const ViewNode* other_node = view.find_node(node);
-  return local_node != nullptr && other_node != nullptr &&
-         local_node->descriptor.site == other_node->descriptor.site;
-}
-
 bool DonorSelector::has_range(NodeId node, const MemberStatus& status) {
   const LogPosition last_position = group_.get_log().get_last_position();
   if (!group_.is_verified()) {

@@ -10,8 +10,6 @@
 
 namespace quorate {
 
-[[nodiscard]] bool is_in_local_site(const GroupMember& group, NodeId node);
-
 // Ranks the peers as donors, by their heartbeats and by how they have served this node.
 class DonorSelector {
  public:

@@ -13,7 +13,7 @@ namespace quorate {
 // the nearest peer that has the range, or by a snapshot if no reachable peer has.
 class Joiner {
  public:
-  using Dependencies = SnapshotReceiver::Dependencies;
+  using Dependencies = SnapshotScheduler::Dependencies;
 
   Joiner(const Dependencies& dependencies, Applier& applier, TransferProgress& progress,
          absl::AnyInvocable<void()> request_data_discard)

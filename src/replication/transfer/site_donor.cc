@@ -29,7 +29,7 @@ std::optional<NodeId> SiteDonor::find_node(MonotonicTime current_time) {
   const SequenceNumber last_sequence_number = group_.get_log().get_last_position().sequence_number;
   for (const auto& [node, peer] : group_.get_peers()) {
     const MemberStatus& status = peer.get_status();
-    if (!peer.is_reachable() || !is_in_local_site(group_, node) || status.service.is_synced ||
+    if (!peer.is_reachable() || !group_.is_in_local_site(node) || status.service.is_synced ||
         status.is_disk_stalled || status.base_position.sequence_number > last_sequence_number) {
       continue;
     }

@@ -35,6 +35,16 @@ Duration compute_donor_timeout(const ReplicaOptions& options, const SnapshotEffo
                   min_donor_timeout_factor * options.transfer_timeout);
 }
 
+SnapshotBase find_snapshot_base(const Storage& storage, const Applier& applier) {
+  const SequenceNumber sequence_number =
+      std::min(storage.get_flushed_position().sequence_number, applier.get_sequence_number());
+  const std::optional<EpochOpening> opening =
+      find_epoch_opening(applier.get_view().epoch_history, sequence_number);
+  const bool is_allowed = applier.get_replacement().get_condition() == StorageCondition::intact &&
+                          applier.get_cluster_version() >= ClusterVersion::v6;
+  return is_allowed && opening ? SnapshotBase{sequence_number, *opening} : SnapshotBase{};
+}
+
 SnapshotReceiver::SnapshotReceiver(const Dependencies& dependencies, Applier& applier,
                                    TransferProgress& progress, NodeId donor,
                                    const ManifestRequest& request, std::uint64_t staged_size)
@@ -163,6 +173,10 @@ void SnapshotReceiver::record_reply() {
   waited_duration_ = Duration::zero();
 }
 
+bool SnapshotReceiver::is_donor_reachable() const {
+  return parts_.group.find_transfer_peer(donor_).value_or(TransferPeer{}).is_reachable;
+}
+
 bool SnapshotReceiver::is_donor_silent() const {
   return awaits_donor() &&
          parts_.thread.current_time - last_reply_time_ > 2 * parts_.options.transfer_timeout;
@@ -176,7 +190,7 @@ void SnapshotReceiver::release_checkpoint() {
 
 std::optional<TransferSample> SnapshotReceiver::get_sample() const {
   const bool is_donor_absent =
-      !parts_.group.get_peers().at(donor_).is_reachable() &&
+      !is_donor_reachable() &&
       parts_.thread.current_time - last_reply_time_ > parts_.options.transfer_timeout;
   if (result_ || phase_ != Phase::receiving || is_donor_absent ||
       !parts_.group.has_live_sequencer()) {
@@ -199,7 +213,7 @@ void SnapshotReceiver::check_donor() {
     waited_duration_ += elapsed;
   }
   // A reachable donor may be flushing its storage, or behind a congested link.
-  const bool is_reachable = parts_.group.get_peers().at(donor_).is_reachable();
+  const bool is_reachable = is_donor_reachable();
   if (waited_duration_ > std::max(compute_donor_timeout(parts_.options, effort_),
                                   is_reachable ? parts_.options.pin_timeout : Duration::zero()) ||
       current_time - last_reply_time_ > parts_.options.lease_timeout) {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <utility>
 
-#include "group/group_member.h"
+#include "group/log_owner.h"
 #include "replication/applier.h"
 #include "replication/message_sender.h"
 #include "replication/options.h"
@@ -29,6 +29,9 @@ struct SnapshotEffort {
 [[nodiscard]] Duration compute_donor_timeout(const ReplicaOptions& options,
                                              const SnapshotEffort& effort);
 
+// The base for an incremental checkpoint; zero if the storage cannot be one.
+[[nodiscard]] SnapshotBase find_snapshot_base(const Storage& storage, const Applier& applier);
+
 // Receives one checkpoint from one donor, stages it beside the current data, and installs it.
 // Held by shared_ptr, because its disk tasks may outlive an abandoned transfer.
 class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
@@ -36,7 +39,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    GroupMember& group;
+    const TransferContext& group;
     const MessageSender& sender;
     Storage& storage;
     Executor& background_executor;
@@ -91,6 +94,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   };
 
   void record_reply();
+  [[nodiscard]] bool is_donor_reachable() const;
   void check_donor();
   void request_chunks();
   void stage_received_chunks();

@@ -206,24 +206,17 @@ bool SnapshotScheduler::check_disk_space() {
   return false;
 }
 
-SnapshotBase SnapshotScheduler::choose_base() const {
-  const SequenceNumber sequence_number = std::min(
-      parts_.storage.get_flushed_position().sequence_number, applier_.get_sequence_number());
-  const std::optional<EpochOpening> opening =
-      find_epoch_opening(applier_.get_view().epoch_history, sequence_number);
-  const bool is_allowed = get_condition() == StorageCondition::intact && !needs_full_snapshot_ &&
-                          applier_.get_cluster_version() >= ClusterVersion::v6;
-  return is_allowed && opening ? SnapshotBase{sequence_number, *opening} : SnapshotBase{};
-}
-
 void SnapshotScheduler::start_snapshot(NodeId donor, SequenceNumber after_sequence_number) {
   QUORATE_ASSERT(!receiver_ || receiver_->get_result(), "a snapshot from donor={} is in progress",
                  parts_.group.get_node_name(receiver_->get_donor()));
   const std::uint64_t staged_size = staged_ && staged_->donor == donor ? staged_->size : 0;
   staged_.reset();
+  const SnapshotBase base =
+      needs_full_snapshot_ ? SnapshotBase{} : find_snapshot_base(parts_.storage, applier_);
   receiver_ = std::make_shared<SnapshotReceiver>(
-      parts_, applier_, progress_, donor, ManifestRequest{after_sequence_number, choose_base()},
-      staged_size);
+      SnapshotReceiver::Dependencies{parts_.options, parts_.thread, parts_.group, parts_.sender,
+                                     parts_.storage, parts_.background_executor},
+      applier_, progress_, donor, ManifestRequest{after_sequence_number, base}, staged_size);
 }
 
 void SnapshotScheduler::change_slow_donor() {

@@ -12,7 +12,14 @@ namespace quorate {
 // lacks, or to drive a StorageReplacement. It prefers to resume the transfer of an earlier process.
 class SnapshotScheduler {
  public:
-  using Dependencies = SnapshotReceiver::Dependencies;
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    const MessageSender& sender;
+    Storage& storage;
+    Executor& background_executor;
+  };
 
   SnapshotScheduler(const Dependencies& dependencies, Applier& applier, TransferProgress& progress,
                     DonorSelector& donors, absl::AnyInvocable<void()> request_data_discard);
@@ -41,8 +48,6 @@ class SnapshotScheduler {
   // Defers the replacement, and returns false, unless a second copy of the storage fits the disk.
   bool check_disk_space();
   void defer_replacement(Duration min_delay);
-  // Zero unless the snapshot may be incremental.
-  [[nodiscard]] SnapshotBase choose_base() const;
   void start_snapshot(NodeId donor, SequenceNumber after_sequence_number);
   // Begins again with another donor if that will finish sooner.
   void change_slow_donor();

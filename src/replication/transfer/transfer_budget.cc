@@ -14,21 +14,6 @@ std::size_t run_first_donation(std::deque<TransferBudget::Donation>& donations) 
 
 }  // namespace
 
-bool is_needed_for_quorum(const GroupMember& group, NodeId node) {
-  const View& view = group.get_log().get_latest_view();
-  const auto is_other_synced_node = [&](const ViewNode& other) {
-    if (other.id == group.get_identity().node) {
-      return other.id != node && group.get_service_status().is_synced && !group.is_disk_stalled();
-    }
-    const auto peer = group.get_peers().find(other.id);
-    return other.id != node && peer != group.get_peers().end() && peer->second.is_reachable() &&
-           peer->second.get_status().service.is_synced &&
-           !peer->second.get_status().is_disk_stalled;
-  };
-  return view.nodes.empty() ? !group.has_quorum()
-                            : !Quorum::from_selection(view, is_other_synced_node).is_complete();
-}
-
 void TransferBudget::add_donation(NodeId recipient, Donation donation) {
   Queue& queue = queues_[recipient];
   if (const BootId boot = find_boot(recipient); boot != queue.boot) {
@@ -73,14 +58,12 @@ void TransferBudget::record_commit_latency(Duration latency) {
 }
 
 bool TransferBudget::is_exempt(NodeId recipient) const {
-  const auto peer = parts_.group.get_peers().find(recipient);
-  return peer != parts_.group.get_peers().end() && (peer->second.get_status().service.is_synced ||
-                                                    is_needed_for_quorum(parts_.group, recipient));
+  const std::optional<TransferPeer> peer = parts_.group.find_transfer_peer(recipient);
+  return peer && (peer->is_synced || parts_.group.is_needed_for_quorum(recipient));
 }
 
 BootId TransferBudget::find_boot(NodeId recipient) const {
-  const auto peer = parts_.group.get_peers().find(recipient);
-  return peer == parts_.group.get_peers().end() ? BootId{} : peer->second.get_boot();
+  return parts_.group.find_transfer_peer(recipient).value_or(TransferPeer{}).boot;
 }
 
 }  // namespace quorate

@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "group/group_member.h"
+#include "group/log_owner.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
 #include "replication/rate_limiter.h"
@@ -13,9 +13,6 @@
 
 namespace quorate {
 
-// True if the synced nodes other than `node` are not a quorum, so commits wait for `node`.
-[[nodiscard]] bool is_needed_for_quorum(const GroupMember& group, NodeId node);
-
 // Shares one TransferRate among everything that this node donates: log ranges, snapshots and
 // backups. The recipients take turns, and all backups count as the recipient zero.
 class TransferBudget {
@@ -23,7 +20,7 @@ class TransferBudget {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    const GroupMember& group;
+    const TransferContext& group;
     ReplicaCounters& counters;
   };
   // Sends or reads bytes, and returns their count.

@@ -4,8 +4,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replication/transfer/transfer_budget.h"
-
 namespace quorate {
 
 void TransferProgress::set_synced(bool is_synced) {
@@ -69,7 +67,7 @@ bool TransferProgress::is_rate_limited() const {
 }
 
 bool TransferProgress::is_needed_for_quorum() const {
-  return quorate::is_needed_for_quorum(parts_.group, parts_.group.get_identity().node);
+  return parts_.group.is_needed_for_quorum(parts_.group.get_identity().node);
 }
 
 }  // namespace quorate

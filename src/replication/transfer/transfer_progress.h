@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "group/group_member.h"
+#include "group/log_owner.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
 #include "replication/rate_limiter.h"
@@ -17,7 +17,7 @@ class TransferProgress {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    const GroupMember& group;
+    const TransferContext& group;
   };
 
   explicit TransferProgress(const Dependencies& dependencies) : parts_(dependencies) {}

@@ -255,10 +255,12 @@ void register_session_functions(FunctionRegistry& registry) {
             convert_to_timestamp(get_session(call).environment.get_engine().start_time));
       },
       stable_options);
-  // Every node that accepts a connection is a primary.
   registry.add_function(
       "pg_is_in_recovery", {}, types::boolean,
-      [](const FunctionCall&) { return Value::from_bool(false); }, volatile_options);
+      [](const FunctionCall& call) {
+        return Value::from_bool(get_session(call).environment.get_settings().is_node_read_only);
+      },
+      volatile_options);
   register_lock_functions(registry);
   registry.add_definitions_since(ClusterVersion::v4, register_connection_functions);
   registry.add_definitions_since(ClusterVersion::v6, register_standby_functions);

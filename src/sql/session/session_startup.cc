@@ -193,6 +193,9 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
 
   auto settings = std::make_shared<Settings>();
   assign_session_role(*settings, role);
+  if (engine.get_state().options.is_read_only) {
+    assign_setting(*settings, "in_hot_standby", "on");
+  }
   const auto threshold =
       std::chrono::floor<std::chrono::milliseconds>(engine.get_state().slow_query_threshold.load());
   assign_setting(*settings, "max_connections",

@@ -136,7 +136,8 @@ class SessionTransaction {
   [[nodiscard]] bool is_in_block() const { return status_ != TransactionStatus::idle; }
   [[nodiscard]] bool is_read_only() const {
     const Settings& settings = environment_.get_settings();
-    return settings.is_read_only.value_or(settings.is_read_only_by_default);
+    return settings.is_node_read_only ||
+           settings.is_read_only.value_or(settings.is_read_only_by_default);
   }
   // Null before the first query.
   [[nodiscard]] Transaction* find_attempt() { return attempt_ ? &*attempt_ : nullptr; }

@@ -47,6 +47,8 @@ struct ReloadableEngineOptions {
 
 struct EngineOptions {
   std::string node_name;
+  // Applies to clients' sessions, and not to what the node runs for other nodes or for itself.
+  bool is_read_only = false;
   // Sends an encoded PeerRequest to all other nodes, or to the one with that index unless it is
   // this node. Suspends the fiber until all have answered, or for 2 s.
   std::function<std::vector<PeerReply>(const std::string& request,

@@ -75,6 +75,10 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
   if (name == "transaction_read_only" && value == "on") {
     return;
   }
+  if (name == "transaction_read_only" && session.environment.get_settings().is_node_read_only) {
+    throw SqlError(SqlState::feature_not_supported,
+                   "cannot set transaction read-write mode on a node with read_only = true");
+  }
   if (transaction.has_run_query || session.savepoints.find_innermost() != nullptr) {
     throw SqlError(SqlState::active_sql_transaction,
                    name == "transaction_isolation"

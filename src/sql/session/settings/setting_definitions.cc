@@ -346,7 +346,9 @@ std::vector<SettingDefinition> list_constant_settings() {
       // Of PostgreSQL 17, whose dumps set it.
       {"transaction_timeout", "0", duration, default_only, single_value},
       {"transform_null_equals", "off", boolean, default_only, single_value},
-      mark_reported({"in_hot_standby", "off", boolean, read_only, property}),
+      mark_reported({"in_hot_standby", "off", boolean, read_only,
+                     "Whether the node refuses writes.",
+                     apply_boolean<&Settings::is_node_read_only>}),
       mark_reported({"integer_datetimes", "on", boolean, read_only, property}),
       mark_reported(
           {"is_superuser", "off", boolean, read_only, "Whether the role is a superuser."}),

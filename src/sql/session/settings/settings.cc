@@ -223,6 +223,9 @@ void inherit_custom_names(Settings& settings, const Settings& source) {
 
 std::optional<std::string_view> find_setting_value(const Settings& settings,
                                                    std::string_view name) {
+  if (settings.is_node_read_only && name == "transaction_read_only") {
+    return "on";
+  }
   if (const auto position = settings.values.find(name); position != settings.values.end()) {
     return position->second;
   }

@@ -58,6 +58,8 @@ struct Settings {
   Duration slow_query_threshold{-1};
   IsolationLevel default_isolation_level = IsolationLevel::serializable;
   bool is_read_only_by_default = false;
+  // in_hot_standby. No other setting makes a transaction writable then.
+  bool is_node_read_only = false;
   // Set only until the transaction ends.
   std::optional<IsolationLevel> isolation_level;
   std::optional<bool> is_read_only;

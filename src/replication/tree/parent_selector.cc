@@ -1,0 +1,80 @@
+#include "replication/tree/parent_selector.h"
+
+#include <algorithm>
+
+#include "replication/tree/replica_registry.h"
+
+namespace quorate {
+namespace {
+
+PeerAddress make_address(const NodeDescriptor& node) {
+  return {make_node_id(node.name), node.name, node.site, node.peer_address};
+}
+
+}  // namespace
+
+void ParentSelector::set_nodes(const View& view, const ReplicaRegistry* registry, bool is_synced) {
+  nodes_ = {.sequencer = view.sequencer};
+  if (!is_synced) {
+    std::ranges::transform(options_.nodes, std::back_inserter(nodes_.voters), make_address);
+  }
+  for (const ViewNode& node : view.nodes) {
+    if (!is_voter(node.id)) {
+      nodes_.voters.push_back(make_address(node.descriptor));
+    }
+  }
+  std::ranges::sort(nodes_.voters, {}, &PeerAddress::name);
+  if (registry != nullptr && find_replica(*registry, local_node_) != nullptr) {
+    for (const RegisteredReplica& replica : *registry) {
+      nodes_.replicas.push_back(make_address(replica.descriptor));
+    }
+  } else {
+    std::ranges::transform(options_.replicas, std::back_inserter(nodes_.replicas), make_address);
+  }
+}
+
+bool ParentSelector::is_voter(NodeId node) const {
+  return std::ranges::count(nodes_.voters, node, &PeerAddress::id) > 0;
+}
+
+std::optional<PeerAddress> ParentSelector::choose_parent() {
+  if (const PeerAddress* parent = plan_parent(nodes_, local_node_, failed_nodes_)) {
+    return *parent;
+  }
+  failed_nodes_.clear();
+  return std::nullopt;
+}
+
+void ParentSelector::record_failure(NodeId node) {
+  std::erase(failed_nodes_, node);
+  failed_nodes_.push_back(node);
+}
+
+std::optional<PeerAddress> ParentSelector::choose_probe_target(NodeId parent) {
+  while (true) {
+    const PeerAddress* target = plan_parent(
+        nodes_, local_node_, std::span(failed_nodes_).subspan(failed_nodes_.empty() ? 0 : 1));
+    if (target != nullptr && target->id != parent) {
+      return *target;
+    }
+    if (failed_nodes_.empty()) {
+      return std::nullopt;
+    }
+    failed_nodes_.erase(failed_nodes_.begin());
+  }
+}
+
+void ParentSelector::record_probe_result(NodeId target, bool is_accepted) {
+  if (!failed_nodes_.empty()) {
+    const NodeId oldest = failed_nodes_.front();
+    failed_nodes_.erase(failed_nodes_.begin());
+    if (!is_accepted) {
+      failed_nodes_.push_back(oldest);
+    }
+  }
+  if (!is_accepted) {
+    record_failure(target);
+  }
+}
+
+}  // namespace quorate

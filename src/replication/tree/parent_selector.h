@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/options.h"
+#include "replication/status.h"
+#include "replication/tree/tree_plan.h"
+
+namespace quorate {
+
+// Chooses a replica's parent: the planned one, in the tree without the nodes that have failed it.
+class ParentSelector {
+ public:
+  // `options` must outlive the selector.
+  explicit ParentSelector(const ReplicaOptions& options) : options_(options) {}
+
+  // A node that is not synced may have an outdated view and registry, so the file's voters and
+  // addresses come first then. `registry` may be null.
+  void set_nodes(const View& view, const ReplicaRegistry* registry, bool is_synced);
+
+  // Nullopt once every candidate has failed. The next call then starts with the best one again.
+  [[nodiscard]] std::optional<PeerAddress> choose_parent();
+  void record_failure(NodeId node);
+
+  // The parent that this node would have if its oldest failure were over, unless that is `parent`.
+  // Probe it, and then report the result.
+  [[nodiscard]] std::optional<PeerAddress> choose_probe_target(NodeId parent);
+  void record_probe_result(NodeId target, bool is_accepted);
+
+  [[nodiscard]] bool is_voter(NodeId node) const;
+
+ private:
+  const ReplicaOptions& options_;
+  const NodeId local_node_ = make_node_id(options_.node_name);
+  TreeNodes nodes_;
+  // The one that was probed longest ago comes first.
+  std::vector<NodeId> failed_nodes_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,34 @@
+#include "replication/tree/replica_registry.h"
+
+#include <algorithm>
+
+namespace quorate {
+
+const RegisteredReplica* find_replica(const ReplicaRegistry& registry, NodeId node) {
+  const auto replica = std::ranges::find(registry, node, [](const RegisteredReplica& each) {
+    return make_node_id(each.descriptor.name);
+  });
+  return replica == registry.end() ? nullptr : &*replica;
+}
+
+absl::Status register_replica(ReplicaRegistry& registry, const NodeDescriptor& descriptor) {
+  for (RegisteredReplica& replica : registry) {
+    if (replica.descriptor.name == descriptor.name) {
+      replica.descriptor = descriptor;
+      return absl::OkStatus();
+    }
+  }
+  if (registry.size() >= max_replica_count) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the cluster already has {} replicas, which is the limit", max_replica_count));
+  }
+  auto position = registry.begin();
+  std::uint8_t index = first_replica_index;
+  for (; position != registry.end() && position->index == index; ++position) {
+    ++index;
+  }
+  registry.insert(position, {descriptor, index});
+  return absl::OkStatus();
+}
+
+}  // namespace quorate

@@ -1,0 +1,92 @@
+#include "replication/tree/tree_context.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/codec.h"
+#include "replication/tree/replica_registry.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration registry_read_interval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+TreeContext::TreeContext(const Dependencies& dependencies) : parts_(dependencies) {
+  const ReplicaOptions& options = parts_.options;
+  for (const NodeDescriptor& node : options.is_tree_replica ? options.replicas : options.nodes) {
+    if (node.name == options.node_name) {
+      site_ = node.site;
+    }
+  }
+}
+
+std::optional<TreeContext::StoredRegistry> TreeContext::read_registry(
+    const Storage& storage, std::optional<SequenceNumber> known_version) try {
+  std::string value;
+  const absl::StatusOr<RowVersion> row = storage.get_snapshot()->get(replica_registry_key, &value);
+  if (!row.ok() || row->sequence_number == known_version) {
+    return std::nullopt;
+  }
+  return StoredRegistry{row->sequence_number,
+                        row->is_present() ? decode<ReplicaRegistry>(value) : ReplicaRegistry()};
+} catch (const DecodeError& error) {
+  spdlog::error("the registry of replicas is malformed: error={:?}",
+                std::string_view(error.what()));
+  return std::nullopt;
+}
+
+void TreeContext::read_registry_if_due() {
+  if (parts_.thread.current_time < next_read_time_) {
+    return;
+  }
+  next_read_time_ = MonotonicTime::max();
+  parts_.thread.run_async(
+      parts_.background_executor,
+      [&storage = parts_.storage, version = registry_version_] {
+        return read_registry(storage, version);
+      },
+      [this](std::optional<StoredRegistry> stored) {
+        next_read_time_ = parts_.thread.current_time + registry_read_interval;
+        if (!stored) {
+          return;
+        }
+        registry_version_ = stored->version;
+        registry_ = std::make_shared<const ReplicaRegistry>(std::move(stored->replicas));
+        replicas_.clear();
+        for (const RegisteredReplica& replica : *registry_) {
+          replicas_[make_node_id(replica.descriptor.name)] = &replica;
+        }
+      });
+}
+
+const RegisteredReplica* TreeContext::find_registered_replica(NodeId node) const {
+  const auto entry = replicas_.find(node);
+  return entry == replicas_.end() ? nullptr : entry->second;
+}
+
+std::string TreeContext::get_node_name(NodeId node) const {
+  const RegisteredReplica* replica = find_registered_replica(node);
+  return replica != nullptr ? replica->descriptor.name : parts_.base.get_node_name(node);
+}
+
+std::optional<TransferPeer> TreeContext::find_transfer_peer(NodeId node) const {
+  const auto child = children_.find(node);
+  return child != children_.end() ? child->second : parts_.base.find_transfer_peer(node);
+}
+
+// A lease from before a restart may belong to a replica, so it waits for the registry.
+RecipientKind TreeContext::classify_recipient(NodeId node) const {
+  const RecipientKind kind = parts_.base.classify_recipient(node);
+  const bool may_be_replica =
+      replicas_.contains(node) || (!registry_ && next_read_time_ != MonotonicTime());
+  return kind == RecipientKind::removed && may_be_replica ? RecipientKind::tree_replica : kind;
+}
+
+bool TreeContext::is_in_local_site(NodeId node) const {
+  const RegisteredReplica* replica = find_registered_replica(node);
+  return replica != nullptr ? replica->descriptor.site == site_
+                            : parts_.base.is_in_local_site(node);
+}
+
+}  // namespace quorate
