@@ -189,10 +189,10 @@ void Node::open_replica() {
       {.cluster_name = configuration_.cluster_name,
        .local_node = {make_node_id(node_.name), node_.name, node_.site,
                       format_address(node_.peer_address)},
-       .role = node_.is_replica ? CertificateRole::replica : CertificateRole::node,
        .credentials = credentials_,
        .admin_handler = handle_admin_request,
-       .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit())},
+       .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit()),
+       .role = node_.is_replica ? CertificateRole::replica : CertificateRole::node},
       protocol_thread_));
 
   ReplicaHooks hooks;

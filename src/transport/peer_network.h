@@ -19,14 +19,14 @@ struct PeerNetworkOptions {
   std::string cluster_name;
   // The node listens on local_node.address, for TCP and for UDP.
   PeerAddress local_node;
-  // CertificateRole::replica for a node of that kind, which must not call set_peers().
-  CertificateRole role = CertificateRole::node;
-  // Must hold the certificate of local_node.name in cluster_name, with that role.
+  // Must hold the certificate of local_node.name in cluster_name, with `role`.
   std::shared_ptr<TlsCredentials> credentials;
   // Invoked on the protocol thread's executor.
   AdminHandler admin_handler;
   // The memory budget's share for one queue. At most max_queue_byte_count.
   std::size_t queue_byte_limit = max_queue_byte_count;
+  // CertificateRole::replica for a node of that kind, which must not call set_peers().
+  CertificateRole role = CertificateRole::node;
 };
 
 // Counters run from process start.

@@ -279,6 +279,7 @@ class Cluster:
             **(settings or {}),
         }
         self.nodes: list[Node] = []
+        self.replicas: list[Node] = []
         self._all_nodes: list[Node] = []
         self._benchmarks: list[subprocess.Popen[str]] = []
         self.host, self._reservation = reserve_loopback_address()
@@ -307,8 +308,9 @@ class Cluster:
         return node
 
     def define_replica(self, site: str) -> Node:
-        """Like define_node, for a read-only node of kind "replica"."""
+        """Like define_node, but adds a read-only node of kind "replica" to `replicas`."""
         node = self.define_node(site)
+        self.replicas.append(self.nodes.pop())
         node.settings |= {"kind": "replica", "read_only": True}
         return node
 
@@ -316,7 +318,7 @@ class Cluster:
         """Writes quorate.toml, the missing certificates, and endpoints.json for quorate-bench."""
         text = _format_toml_keys(self.settings)
         endpoints = []
-        for node in self.nodes:
+        for node in self.nodes + self.replicas:
             text += "\n[[nodes]]\n" + _format_toml_keys(
                 {
                     "name": node.name,
@@ -328,6 +330,7 @@ class Cluster:
                     **node.settings,
                 }
             )
+        for node in self.nodes:
             endpoints.append(
                 {
                     "name": node.name,
@@ -357,7 +360,7 @@ class Cluster:
 
     def start_nodes(self, nodes: Iterable[Node] | None = None, state: str = "synced") -> None:
         """Starts `nodes`, or all that are stopped, and waits until they are in `state`."""
-        selected = [node for node in nodes or self.nodes if not node.is_running()]
+        selected = [node for node in nodes or self.nodes + self.replicas if not node.is_running()]
         for node in selected:
             node.start_process()
         for node in selected:
@@ -377,12 +380,12 @@ class Cluster:
         return self
 
     def wait_until_synced(self) -> None:
-        for node in self.nodes:
+        for node in self.nodes + self.replicas:
             if node.is_running():
                 node.wait_for_state("synced")
 
     def get_node(self, name: str) -> Node:
-        return next(node for node in self.nodes if node.name == name)
+        return next(node for node in self.nodes + self.replicas if node.name == name)
 
     def find_sequencer(self) -> Node:
         def find_candidate() -> Node | None:

@@ -24,7 +24,7 @@ endif()
 add_test(NAME simulator.seeds COMMAND quorate-simulator --count 10000 --jobs 4)
 set_tests_properties(simulator.seeds PROPERTIES PROCESSORS 4)
 
-foreach(scenario IN ITEMS datagrams slow-parts slow-failover noise)
+foreach(scenario IN ITEMS datagrams slow-parts slow-failover noise replicas)
   add_test(NAME simulator.${scenario} COMMAND quorate-simulator --scenario ${scenario} --count 100
            --jobs 4)
   set_tests_properties(simulator.${scenario} PROPERTIES PROCESSORS 4)

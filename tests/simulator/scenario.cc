@@ -3,6 +3,7 @@
 #include "latency_scenarios.h"
 #include "model.h"
 #include "placement_scenario.h"
+#include "replica_scenario.h"
 
 namespace quorate::simulation {
 namespace {
@@ -195,6 +196,7 @@ const std::vector<Scenario>& list_scenarios() {
       {.name = "slow-failover", .uses_datagrams = true, .run_seed = run_slow_failover_scenario},
       {.name = "noise", .uses_datagrams = true, .run_seed = run_noise_scenario},
       {.name = "slow-hosts", .uses_datagrams = true, .run_seed = run_slow_host_scenario},
+      {.name = "replicas", .uses_datagrams = true, .run_seed = run_replica_scenario},
   };
   return scenarios;
 }

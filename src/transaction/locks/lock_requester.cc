@@ -7,6 +7,15 @@
 #include "transaction/errors.h"
 
 namespace quorate {
+namespace {
+
+class ReplicaLockError : public TransactionError {
+ public:
+  ReplicaLockError()
+      : TransactionError("25006", R"(cannot take a lock on a node with kind = "replica")") {}
+};
+
+}  // namespace
 
 SessionLocks& LockRequester::get_session() {
   if (session_ == nullptr) {
@@ -50,6 +59,9 @@ LockState LockRequester::wait_for_decision(LockHandle& handle,
   const LockState state = handle.wait_for_decision(blocker_timeout, deadline);
   wait_duration_ += SystemClock().get_monotonic_time() - start_time;
   transaction_.services.counters.deadlock_count += state == LockState::deadlocked ? 1 : 0;
+  if (state == LockState::lost && transaction_.services.channel->is_tree_replica()) {
+    throw ReplicaLockError();
+  }
   if (state == LockState::lost &&
       transaction_.services.channel->get_state() == NodeState::non_primary) {
     throw NotPrimaryError();

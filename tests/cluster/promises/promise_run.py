@@ -56,6 +56,7 @@ from promise_notifications import (
 from promise_positions import POSITION_SCHEMA, check_positions, pass_position
 from promise_record import Client, Record
 from promise_replay import REPLAY_FINAL_QUERIES, REPLAY_SCHEMA, check_replays, load_trailer
+from promise_replicas import REPLICA_SITES, check_staleness, disturb_replica, read_from_replicas
 from promise_routines import ROUTINE_FINAL_QUERIES, ROUTINE_SCHEMA, call_routine, check_routines
 from promise_schema_changes import (
     SCHEMA_CHANGE_FINAL_QUERIES,
@@ -217,6 +218,7 @@ def record_run(
     has_feed: bool = False,
     has_standby: bool = False,
     has_backup: bool = False,
+    has_replicas: bool = False,
 ) -> Record:
     """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
     record = Record()
@@ -244,9 +246,14 @@ def record_run(
         for volume in volumes.values():
             volume_stack.callback(volume.remove_volume)
         cluster.binary_directory = initial_binary_directory or cluster.binary_directory
-        record.process_starts += [(node.name, time.monotonic()) for node in cluster.nodes]
+        if has_replicas:
+            for site in REPLICA_SITES:
+                cluster.define_replica(site)
+            cluster.write_configuration()
+        for node in cluster.nodes + cluster.replicas:
+            record.process_starts.append((node.name, time.monotonic()))
         cluster.initialize_cluster().nodes[0].execute_sql(schema)
-        for node in cluster.nodes:
+        for node in cluster.nodes + cluster.replicas:
             execute_with_retry(node, FINAL_QUERIES["counters"])
         faults = HeavyFaults(cluster, record, Random(seed), volumes)
         # The directory of an earlier release has no quorate-bench.
@@ -262,6 +269,8 @@ def record_run(
             for name in names:
                 record.faults.append((name, time.monotonic()))
                 print(f"{time.strftime('%T', time.gmtime())} {name}", file=sys.stderr)
+                if has_replicas:
+                    disturb_replica(cluster, record, faults.generator)
                 getattr(faults, name)()
                 cluster.wait_until_synced()
                 load.wait_for_progress()
@@ -283,12 +292,13 @@ def record_run(
                 copy_stack.enter_context(Standby(cluster, record, seed).follow_cluster())
             if has_backup:
                 copy_stack.enter_context(repository.follow_cluster())
+            copy_stack.enter_context(read_from_replicas(cluster, record, seed))
             run_faults(remaining_names, workloads)
             if consumers:
                 finish_consumers(cluster, record, consumers)
         if benchmark:
             (directory / "benchmark.json").write_text(json.dumps(benchmark.collect_report()))
-        for node in cluster.nodes:
+        for node in cluster.nodes + cluster.replicas:
             record.final_rows[node.name] = {
                 table: execute_with_retry(node, query) for table, query in final_queries.items()
             }
@@ -342,6 +352,7 @@ def main() -> int:
     parser.add_argument("--feed", action="store_true", help="replay the change feed")
     parser.add_argument("--standby", action="store_true", help="--feed, and a subscribed cluster")
     parser.add_argument("--backup", action="store_true", help="archive, back up and restore")
+    parser.add_argument("--replicas", action="store_true", help="add replicas and their readers")
     parser.add_argument("--upgrade-from", type=Path, help="directory of the previous release")
     parser.add_argument("--power-loss", action="store_true", help="kills discard unsynced writes")
     parser.add_argument("--rate", type=int, help="add evening-sort at this many writes per second")
@@ -350,8 +361,9 @@ def main() -> int:
     arguments.feed |= arguments.standby
     choices = FAULT_NAMES + (HEAVY_FAULT_NAMES if arguments.heavy else [])
     choices = POWER_LOSS_FAULT_NAMES if arguments.power_loss else choices
-    if arguments.rate:
-        # The benchmark's data check reads every node that existed at its start.
+    if arguments.rate or arguments.replicas:
+        # The benchmark's data check reads every node that existed at its start, and the replicas
+        # take the fixture's spare ports.
         choices = [name for name in choices if name != "replace_node"]
     if not set(arguments.faults or []) <= set(choices):
         parser.error(f"with these options, --faults must be among {choices}")
@@ -383,6 +395,7 @@ def main() -> int:
             has_feed=arguments.feed,
             has_standby=arguments.standby,
             has_backup=arguments.backup,
+            has_replicas=arguments.replicas,
         )
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
@@ -393,6 +406,7 @@ def main() -> int:
     violation_count = 0
     checks = CHECKS + LONG_CHECKS + FEATURE_CHECKS + VERSION_6_CHECKS
     checks += [check_heavy_writes] if arguments.heavy else []
+    checks += [check_staleness] if arguments.replicas else []
     checks += [check_feeds] if arguments.feed else []
     checks += [check_standby] if arguments.standby else []
     checks += LOCKED_READ_CHECKS if arguments.locked_reads else []

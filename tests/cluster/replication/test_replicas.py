@@ -143,7 +143,7 @@ def test_status_metrics_and_verify_cover_replicas(hub_cluster: Cluster) -> None:
     assert hub_cluster.get_node("hub-2").get_metrics()["quorate_tree_depth"] == 2
     assert "All 5 nodes agree" in hub_cluster.run_command("verify").stdout
     query = "SELECT pg_backend_pid() / 10000000"
-    assert len({node.execute_sql(query)[0] for node in hub_cluster.nodes}) == 5
+    assert len({node.execute_sql(query)[0] for node in hub_cluster.nodes + hub_cluster.replicas}) == 5
 
 
 def test_backup_from_replica_restores(create_cluster: ClusterFactory, tmp_path: Path) -> None:
@@ -187,7 +187,7 @@ def test_replicas_refuse_reads_without_a_quorum(create_cluster: ClusterFactory) 
     replicas = start_with_replicas(cluster, ["hub", "hub"])
     wait_for_parents(replicas, {"hub-2": "hub-1"})
     parent_name = get_parents(replicas)["hub-1"]
-    paused_voters = [node for node in cluster.nodes[:3] if node.name != parent_name]
+    paused_voters = [node for node in cluster.nodes if node.name != parent_name]
     with replicas[1].open_connection() as connection:
         for node in paused_voters:
             node.send_signal(signal.SIGSTOP)
@@ -263,7 +263,7 @@ def test_replica_with_abandoned_commits_keeps_them(
     shutil.move(replica.data_directory, rescued.nodes[0].data_directory)
     cluster.start_nodes([replica])
     assert count_items(replica) == 0
-    for node in cluster.nodes:
+    for node in (voter, replica):
         node.stop_process()
     rescued.run_command("recover", "--node", replica.name, "--confirm", "test")
     rescued.start_nodes()
