@@ -26,6 +26,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The quorum rule](quorum-rule.md)
 - [The restart rule](restart-rule.md)
 - [Failover](failover.md)
+- [Replicas outside the view](replicas.md)
 - [One estimate for routes and the sequencer](commit-latency-estimate.md)
 - [The sequencer's placement on hosts that pause](sequencer-placement.md)
 - [The commit pipeline](commit-pipeline.md)

@@ -77,8 +77,9 @@ TEST(ConfigurationTest, ErrorsNameTheLocationKeyAndValue) {
   };
   for (const Case& test_case : std::initializer_list<Case>{
            {"cluster_name", "clustername", R"(quorate.toml:1:1: unknown key "clustername")"},
-           {"weight", "kind = 'replica'\nweight", "replicas and witnesses are not supported"},
-           {"weight", "kind = 'witness'\nweight", "replicas and witnesses are not supported"},
+           {"weight", "kind = 'replica'\nweight", "so it needs read_only = true"},
+           {"weight", "kind = 'replica'\nread_only = true\nweight", "has no vote"},
+           {"weight", "kind = 'witness'\nweight", "witnesses are not supported"},
            {"weight", "wieght", R"(:16:1: unknown key "wieght")"},
            {"site = \"west\"", "", R"(:13:1: missing key "site")"},
            {"\"2GiB\"", "2048", ":3:17: memory_budget = 2048: expected a size"},

@@ -1,0 +1,1 @@
+# Replicas outside the view
