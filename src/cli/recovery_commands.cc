@@ -41,6 +41,15 @@ struct RecoveryRecord {
   }
 };
 
+const NodeConfiguration& get_voter(const Configuration& configuration, std::string_view node_name) {
+  const NodeConfiguration& node = configuration.get_node(node_name);
+  if (node.is_replica) {
+    throw OperationError(R"(--node={} has kind = "replica"; a new cluster starts from a voter)",
+                         node_name);
+  }
+  return node;
+}
+
 void start_new_cluster(const Configuration& configuration, const NodeConfiguration& node,
                        DataDirectory& data_directory, std::string_view mutations,
                        bool has_lost_rows) {
@@ -148,7 +157,7 @@ std::string publish_salvage_report(FileSystem& files, const std::string& summary
 
 void restore_backup(const Configuration& configuration, const std::string& node_name,
                     const BackupLocation& location, const RestoreTarget& target) {
-  const NodeConfiguration& node = configuration.get_node(node_name);
+  const NodeConfiguration& node = get_voter(configuration, node_name);
   const RestorePoint point = find_restore_point(configuration, location, target);
 
   DataDirectory data_directory(configuration, node);
@@ -246,7 +255,7 @@ void force_recovery(const Configuration& configuration, const std::string& node_
                     const std::filesystem::path& log_path,
                     const std::filesystem::path& report_directory,
                     const std::optional<std::string>& confirmation) {
-  const NodeConfiguration& node = configuration.get_node(node_name);
+  const NodeConfiguration& node = get_voter(configuration, node_name);
   require_no_primary_component(configuration);
   DataDirectory data_directory(configuration, node);
   if (!data_directory.has_stores()) {

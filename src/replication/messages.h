@@ -223,10 +223,12 @@ struct FollowRequest {
   // The latest round of barriers that awaits a result, or zero, and the widest scope among those.
   std::uint64_t barrier_round = 0;
   bool needs_barrier_time = false;
+  // The parent submits a LockListing before that barrier.
+  bool needs_lock_listing = false;
 
   void serialize(auto& archive) {
     archive(subscription_id, request_number, send_time, is_probe, log_end, applied_sequence_number,
-            is_synced, accepts_entries, barrier_round, needs_barrier_time);
+            is_synced, accepts_entries, barrier_round, needs_barrier_time, needs_lock_listing);
   }
 };
 

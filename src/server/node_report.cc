@@ -117,6 +117,27 @@ std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
   return members;
 }
 
+std::vector<MemberSummary> summarize_replicas(const ReplicaStatus& status,
+                                              std::string_view local_name) {
+  std::vector<MemberSummary> replicas;
+  if (!status.tree.registry) {
+    return replicas;
+  }
+  for (const auto& [descriptor, index] : *status.tree.registry) {
+    MemberSummary& replica = replicas.emplace_back(MemberSummary{descriptor, "unknown"});
+    const auto child = std::ranges::find(status.tree.children, descriptor.name, &PeerSummary::name);
+    if (descriptor.name == local_name) {
+      replica.state = get_state_name(status.state);
+      replica.durable_sequence_number = status.durable_sequence_number;
+      replica.applied_sequence_number = status.applied_sequence_number;
+    } else if (child != status.tree.children.end()) {
+      replica.state = get_state_name(child->state);
+      replica.applied_sequence_number = child->applied_sequence_number;
+    }
+  }
+  return replicas;
+}
+
 std::string format_status_json(const NodeReport& report) {
   const ReplicaStatus& status = report.replica;
   Json member_names = Json::array();

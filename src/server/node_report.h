@@ -45,7 +45,7 @@ std::string format_metrics(const NodeReport& report);
 // One configured node, as the local node sees it.
 struct MemberSummary {
   NodeDescriptor descriptor;
-  // A NodeState's name, "unreachable", or on a replica "unknown".
+  // A NodeState's name, "unreachable", or "unknown" if the two nodes have no link.
   std::string_view state;
   bool is_sequencer = false;
   bool is_member = false;
@@ -56,5 +56,8 @@ struct MemberSummary {
 
 std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
                                              std::string_view local_name);
+// The same for the nodes of kind "replica". A node knows only its own state and its children's.
+std::vector<MemberSummary> summarize_replicas(const ReplicaStatus& status,
+ std::string_view local_name);
 
 }  // namespace quorate

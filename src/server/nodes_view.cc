@@ -10,7 +10,9 @@ sql::Relation make_nodes_view(const Replica& replica, std::string local_name) {
   namespace types = sql::types;
   const auto produce_rows = [&replica, local_name = std::move(local_name)](auto&, auto emit_row) {
     const ReplicaStatus status = replica.get_status();
-    for (const MemberSummary& member : summarize_members(status, local_name)) {
+    std::vector<MemberSummary> members = summarize_members(status, local_name);
+    std::ranges::move(summarize_replicas(status, local_name), std::back_inserter(members));
+    for (const MemberSummary& member : members) {
       const std::array row = {
           Value::from_string(member.descriptor.name),
           Value::from_string(member.descriptor.site),

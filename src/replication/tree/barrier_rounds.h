@@ -6,10 +6,16 @@
 #include <utility>
 #include <vector>
 
+#include "common/codec.h"
 #include "replication/messages.h"
 #include "replication/submission.h"
 
 namespace quorate {
+
+// The only marker that a node outside the view can have ordered. It changes nothing.
+[[nodiscard]] inline std::string make_lock_listing_marker() {
+  return std::string(lock_command_prefix) + encode(LockCommand(LockListing{}));
+}
 
 // The barriers of a node outside the view. Those that arrive between two requests to the parent
 // form a round, which is complete once this node has applied the entry that the parent names.
@@ -23,6 +29,12 @@ class BarrierRounds {
     rounds_.back().callbacks.push_back(std::move(callback));
   }
 
+  // A barrier after which the lock client has received a complete report.
+  void add_lock_listing(OutcomeCallback callback) {
+    add_barrier(BarrierScope::commits, std::move(callback));
+    rounds_.back().needs_lock_listing = true;
+  }
+
   [[nodiscard]] bool has_unrequested_round() const {
     return !rounds_.empty() && rounds_.back().number > requested_number_;
   }
@@ -33,6 +45,7 @@ class BarrierRounds {
       if (!round.sequence_number) {
         request.barrier_round = requested_number_ = round.number;
         request.needs_barrier_time |= round.needs_time;
+        request.needs_lock_listing |= round.needs_lock_listing;
       }
     }
   }
@@ -62,6 +75,7 @@ class BarrierRounds {
   struct Round {
     std::uint64_t number = 0;
     bool needs_time = false;
+    bool needs_lock_listing = false;
     std::optional<SequenceNumber> sequence_number;
     std::vector<OutcomeCallback> callbacks;
   };

@@ -7,6 +7,13 @@
 namespace quorate {
 namespace {
 
+// Each attempt costs both nodes a TLS handshake, and without a quorum all replicas search at once.
+// So a search goes on with the voters after this many failures, and a later replica repeats its
+// search less often.
+constexpr std::size_t max_failure_count = 8;
+constexpr Duration min_retry_delay = std::chrono::milliseconds(200);
+constexpr Duration retry_delay_per_rank = std::chrono::milliseconds(50);
+
 PeerAddress make_address(const NodeDescriptor& node) {
   return {make_node_id(node.name), node.name, node.site, node.peer_address};
 }
@@ -38,11 +45,21 @@ bool ParentSelector::is_voter(NodeId node) const {
 }
 
 std::optional<PeerAddress> ParentSelector::choose_parent() {
-  if (const PeerAddress* parent = plan_parent(nodes_, local_node_, failed_nodes_)) {
+  std::vector<NodeId> excluded_nodes = failed_nodes_;
+  if (failed_nodes_.size() >= max_failure_count) {
+    std::ranges::transform(nodes_.replicas, std::back_inserter(excluded_nodes), &PeerAddress::id);
+  }
+  if (const PeerAddress* parent = plan_parent(nodes_, local_node_, excluded_nodes)) {
     return *parent;
   }
   failed_nodes_.clear();
   return std::nullopt;
+}
+
+Duration ParentSelector::get_retry_delay() const {
+  const auto rank =
+      std::ranges::find(nodes_.replicas, local_node_, &PeerAddress::id) - nodes_.replicas.begin();
+  return min_retry_delay + rank * retry_delay_per_rank;
 }
 
 void ParentSelector::record_failure(NodeId node) {

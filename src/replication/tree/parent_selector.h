@@ -21,6 +21,8 @@ class ParentSelector {
 
   // Nullopt once every candidate has failed. The next call then starts with the best one again.
   [[nodiscard]] std::optional<PeerAddress> choose_parent();
+  // The time to wait before that call.
+  [[nodiscard]] Duration get_retry_delay() const;
   void record_failure(NodeId node);
 
   // The parent that this node would have if its oldest failure were over, unless that is `parent`.

@@ -15,8 +15,6 @@ constexpr Duration request_interval = 200ms;
 constexpr Duration first_reply_timeout = 1500ms;
 // A node that serves no clients loses little by waiting, and a large update may be on its way.
 constexpr Duration catch_up_timeout = 10s;
-// After every candidate has failed.
-constexpr Duration subscription_retry_delay = 200ms;
 constexpr Duration probe_interval = 1s;
 constexpr std::size_t max_unacknowledged_byte_count = std::size_t{1} << 20U;
 
@@ -219,7 +217,7 @@ void StreamFollower::send_due_requests() {
       subscribe_to(*std::move(parent));
     } else {
       next_subscription_time_ =
-          current_time + (is_rejected() ? probe_interval : subscription_retry_delay);
+          current_time + selector_.get_retry_delay() + (is_rejected() ? probe_interval : 0s);
     }
   }
   if (subscription_) {

@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/tree/barrier_rounds.h"
 #include "replication/tree/history_check.h"
 
 namespace quorate {
@@ -133,6 +134,9 @@ void StreamServer::handle_request(NodeId node, BootId boot, const FollowRequest&
 // that one. No earlier barrier may stand in for it.
 void StreamServer::start_barrier(NodeId node, Child& child) {
   const std::uint64_t round = child.started_round = child.request.barrier_round;
+  if (child.request.needs_lock_listing) {
+    parts_.replica.submit_marker(make_lock_listing_marker(), [](const Outcome&) {});
+  }
   parts_.replica.submit_barrier(
       child.request.needs_barrier_time ? BarrierScope::commits_and_time : BarrierScope::commits,
       [this, node, round, generation = child.generation](const Outcome& outcome) {

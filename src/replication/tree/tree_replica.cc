@@ -80,13 +80,8 @@ class TreeReplica final : public Replica {
   }
 
   void submit_barrier(BarrierScope scope, OutcomeCallback callback) override {
-    // Not an event, which a node that has failed would drop.
-    environment_.protocol_executor.post([this, scope, callback = std::move(callback)]() mutable {
-      if (state_ == NodeState::synced) {
-        run_event([&] { barriers_.add_barrier(scope, std::move(callback)); });
-      } else {
-        callback({.kind = get_refusal()});
-      }
+    post_if_synced(std::move(callback), [this, scope](OutcomeCallback accepted) {
+      barriers_.add_barrier(scope, std::move(accepted));
     });
   }
   void submit_write_set(WriteSet /*write_set*/, OutcomeCallback callback) override {
@@ -95,8 +90,14 @@ class TreeReplica final : public Replica {
   void submit_forwarded_request(std::string /*request*/, OutcomeCallback callback) override {
     refuse_submission(std::move(callback));
   }
-  void submit_marker(std::string /*payload*/, OutcomeCallback callback) override {
-    refuse_submission(std::move(callback));
+  void submit_marker(std::string payload, OutcomeCallback callback) override {
+    if (payload != make_lock_listing_marker()) {
+      refuse_submission(std::move(callback));
+      return;
+    }
+    post_if_synced(std::move(callback), [this](OutcomeCallback accepted) {
+      barriers_.add_lock_listing(std::move(accepted));
+    });
   }
 
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(
@@ -164,6 +165,17 @@ class TreeReplica final : public Replica {
   }
 
  private:
+  // Not an event, which a node that has failed would drop.
+  void post_if_synced(OutcomeCallback callback, auto accept_submission) {
+    environment_.protocol_executor.post([=, this, callback = std::move(callback)]() mutable {
+      if (state_ == NodeState::synced) {
+        run_event([&] { accept_submission(std::move(callback)); });
+      } else {
+        callback({.kind = get_refusal()});
+      }
+    });
+  }
+
   void refuse_submission(OutcomeCallback callback) const {
     environment_.protocol_executor.post([callback = std::move(callback)]() mutable {
       callback({.kind = OutcomeKind::not_primary});

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from cluster import Cluster, Node, wait_until
+from cluster import Cluster, Node, get_release_directory, wait_until
+from disk_damage import damage_largest_table_file
 
 LINEARIZABLE = "-c quorate.read_consistency=linearizable"
 ClusterFactory = Callable[..., Cluster]
@@ -142,6 +143,9 @@ def test_status_metrics_and_verify_cover_replicas(hub_cluster: Cluster) -> None:
     assert statuses[3]["tree"]["children"] == ["hub-2"]
     assert hub_cluster.get_node("hub-2").get_metrics()["quorate_tree_depth"] == 2
     assert "All 5 nodes agree" in hub_cluster.run_command("verify").stdout
+    assert hub_cluster.get_node("hub-1").execute_sql(
+        "SELECT name, state, is_local FROM quorate.nodes WHERE weight = 0 ORDER BY name"
+    ) == [("hub-1", "synced", True), ("hub-2", "synced", False)]
     query = "SELECT pg_backend_pid() / 10000000"
     assert len({node.execute_sql(query)[0] for node in hub_cluster.nodes + hub_cluster.replicas}) == 5
 
@@ -256,6 +260,8 @@ def test_replica_with_abandoned_commits_keeps_them(
     wait_until(replica.has_started, "the replica answers")
     replica.stop_process()
 
+    result = cluster.run_command("recover", "--node", replica.name, check=False)
+    assert "starts from a voter" in result.stderr
     rescued = create_cluster(node_count=1)
     rescued.nodes[0].name = replica.name
     rescued.write_configuration()
@@ -268,6 +274,65 @@ def test_replica_with_abandoned_commits_keeps_them(
     rescued.run_command("recover", "--node", replica.name, "--confirm", "test")
     rescued.start_nodes()
     assert count_items(rescued.nodes[0]) == 7
+
+
+def test_restarted_replica_lists_locks_taken_earlier(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    replicas = start_with_replicas(cluster, ["hub", "hub"])
+    query = "SELECT objid FROM pg_locks WHERE locktype = 'advisory'"
+    with cluster.nodes[0].open_connection() as holder:
+        holder.execute("SELECT pg_advisory_lock(7)")
+        assert replicas[1].execute_sql(query) == [(7,)]
+        replicas[1].stop_process()
+        cluster.start_nodes()
+        assert replicas[1].execute_sql(query) == [(7,)]
+
+
+@pytest.mark.parametrize("fault", ["damaged", "lost"])
+def test_replica_replaces_its_storage(create_cluster: ClusterFactory, fault: str) -> None:
+    cluster = create_cluster(node_count=1)
+    (replica,) = start_with_replicas(cluster, ["hub"])
+    insert_items(cluster.nodes[0], 1, 2000, value_size=1000)
+    query = "SELECT sum(hashtext(value)) FROM items"
+    expected_rows = replica.execute_sql(query)
+    replica.stop_process()
+    if fault == "damaged":
+        damage_largest_table_file(cluster, replica)
+    else:
+        shutil.rmtree(replica.data_directory / "storage")
+    replica.start_process()
+
+    def has_expected_rows() -> bool:
+        try:
+            rows = replica.execute_sql(query)
+        except (psycopg.OperationalError, psycopg.errors.DataCorrupted):
+            return False
+        assert rows == expected_rows
+        return True
+
+    wait_until(has_expected_rows, "the replica answers again")
+    cluster.verify_data()
+
+
+def test_replica_needs_cluster_version_6(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=3)
+    current_directory = cluster.binary_directory
+    cluster.binary_directory = get_release_directory(5)
+    start_with_replicas(cluster, [])
+    cluster.binary_directory = current_directory
+    replica = cluster.define_replica("hub")
+    cluster.write_configuration()
+    cluster.start_nodes([replica], state="uninitialized")
+    for node in cluster.nodes:
+        result = cluster.run_command("node", "add", "--node", replica.name, check=False)
+        assert result.returncode != 0
+        assert "release" in result.stderr
+        node.stop_process()
+        cluster.start_nodes([node])
+    wait_until(lambda: cluster.nodes[0].get_status()["cluster_version"] == 6, "version 6 is active")
+    cluster.run_command("node", "add", "--node", replica.name)
+    assert count_items(replica) == 0
+    cluster.verify_data()
 
 
 def test_replica_certificate_cannot_start_a_voter(create_cluster: ClusterFactory) -> None:
