@@ -1,1 +1,80 @@
 # Replicas outside the view
+
+A cluster had at most ten nodes, and each took part in every acknowledgement. Tracking pages, hubs and analysts need
+many more copies that cannot slow a commit. [The manual](../docs/replicas.md) describes the result.
+
+## Design
+
+| Part, under `src/` | Job |
+|---|---|
+| `replication/replica.h` | Now an interface. `Voter` is the former implementation, and `TreeReplica` the new one |
+| `group/log_owner.h` | `LogOwner` and `TransferContext`: what the applier, log writer, disk maintenance, leases, budget and snapshot receiver need. `GroupMember` and `FollowerLog` implement them |
+| `replication/tree/stream_server` | The parent's side, the same on a voter and on a replica |
+| `replication/tree/stream_follower`, `parent_selector`, `tree_plan` | The child's side |
+| `replication/tree/history_check` | Whether a child's log is a prefix of the parent's |
+| `replication/tree/replica_registry`, `tree_context` | The registry, one row that every node polls five times a second |
+| `transport/tree_network` | A `Network` with one TLS connection per child, on the peer port |
+
+The protocol has two messages. A `FollowRequest` carries the child's whole state five times a second, and a `StreamUpdate` carries
+entries and the parent's whole state. So a loss needs no retransmission logic: a child that sees a gap starts a new subscription.
+
+## Invariants
+
+| Invariant | Mechanism | Check |
+|---|---|---|
+| A replica holds only stable entries | A parent sends only what its applier has released | Planted bug `replica_receives_unstable_entries` |
+| A synced replica had every stable entry at most 2 s ago, by a voter with a quorum | See below | `replica_renews_proof` |
+| A barrier covers every earlier acknowledgement | The parent starts a barrier of its own after the request arrives. No later barrier joins a requested round | `replica_barrier_skips_quorum`, `BarrierRoundsTest` |
+| A restart never takes back what was served | The log is synced only every 200 ms, so a process passes one barrier before it serves | `replica_skips_start_barrier` |
+| Entries outside the cluster's history are never overwritten or served | The cluster's identifier and the opening of the last entry's epoch are compared for each subscription, each process of the parent, and each checkpoint | `HistoryCheckTest`, `test_replica_with_abandoned_commits_keeps_them` |
+| A replica cannot vote or write | Its certificate's role gets no packet key. A voter passes its messages only to the `StreamServer` | `test_replica_certificate_cannot_start_a_voter` covers the replica's own check only |
+| No replica slows a voter | 8 children at most, 8 MiB outstanding each, pins that yield, and catch-up within the transfer budget | No test |
+
+## Decisions
+
+**Freshness is a time, not a path.** The first design sent the path with each proof and rejected cycles. Instead, a request carries the child's
+clock reading, and the parent returns it plus the distance between the request's arrival and its own proof. The result is never later
+than the voter's true time, so a cycle only repeats an old proof. It assumes equal clock rates over at most 3 s; the simulator's scenario has no skew of rates.
+
+**The tree is computed, not negotiated.** Letting children try parents until one has room costs a TLS handshake per attempt, and its shape depends on the order of starts.
+Every replica instead plans the whole tree from the registry, without the nodes that have failed it. The children of a dead node exclude the same node, so they agree on its successor.
+A parent has a lower index, so a full parent displaces its highest child; otherwise later replicas could fill the voters and starve the first, which has no other choice.
+
+**A diverged replica stores no flag.** It asks the voters again every second, and nothing but their acceptance lets it append or install. A false alarm therefore heals by itself.
+If the parent has forgotten the child's epoch and evicted its entry, the child is accepted only if `history_epoch` shows no election by copies since.
+
+**A recovered log is not trusted to be stable** until a parent has confirmed its last entry, because the directory may have been a voter's.
+
+**A replica needs `read_only = true`.** Without the key it is meant to forward writes, so accepting its absence now would change a file's meaning later.
+
+**`pg_locks` was incomplete after a restart,** because the lock client asks for a listing with a marker. That one marker now travels as a flag of a barrier.
+
+## Measurements
+
+One voter and three replicas in one site, of which the first feeds the others; the `test` build, loopback, one run on a machine with a load average of 160.
+`evening-sort` had 200,000 parcels and 5,000 writes a second, and `verify` agreed afterwards.
+
+| | Result |
+|---|---|
+| A replica's processor time, idle | 1.0 to 1.3% of a core |
+| Under load | 3.0 and 3.2%; 4.2% with two children |
+| From an acknowledgement until it is visible two levels down, 200 samples | Median 18 ms, p99 21 ms |
+| The same right after the parent's SIGKILL, twice | 81 and 68 ms |
+| After its SIGSTOP | 517 ms |
+
+Not measured: 100 replicas, the peak rate, delayed or lossy links, and the cost to the voters' commit latency.
+
+## Not built
+
+- **Forwarded writes and lock requests, and with them replication slots.** A slot takes a cluster lock and commits its position. `Origin` still needs `GroupMember`;
+  `OutcomeReceiver` is where it attaches to a replica's applier. Relays must pass `SubmissionBatch` up and `SubmissionGap` down, and `ClusterLoad` down. `Sequencer::accept_batch()` needs a limit
+  per subtree. `LockService` frees the locks of a boot outside the view, so it needs a lease per replica that survives a failover. The registry then needs `read_only`, for the voters to enforce;
+  today they accept no submission from any replica.
+- Calls between nodes: `quorate.sessions`, statistics of all nodes, and signals omit the replicas.
+- Compressing once. A parent compresses for each child in another site.
+- Congestion control for long lossy links. The links use the host's TCP default.
+- Empty replicas that start together do not wait for their planned parent's snapshot, so up to 8 take one from each voter, across sites. `node add` adds one at a time.
+- A periodic `verify` starts its scan on all replicas at once.
+- The supervisors of schema changes and subscriptions also run on a replica, where their commits and locks are refused.
+- A slow replica does not send its clients away, and a stalled applier does not end its process.
+- The main simulator's faults (rolled-back disks, full disks, membership changes, skewed clocks) do not reach replicas. The scenario `replicas` is separate.

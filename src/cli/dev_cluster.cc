@@ -63,7 +63,8 @@ std::string format_settings(const DevClusterOptions& options) {
   std::map<std::string, std::string> values;
   if (options.emulates_network) {
     // The defaults, which would otherwise treat each emulated site as a host of its own.
-    const NodeResources resources = compute_resources({}, options.node_count + options.replica_count);
+    const NodeResources resources =
+        compute_resources({}, options.node_count + options.replica_count);
     values["memory_budget"] = fmt::format("{}MiB", resources.memory_budget >> 20U);
     values["sql_thread_count"] = fmt::to_string(resources.sql_thread_count);
     values["background_thread_count"] = fmt::to_string(resources.background_thread_count);

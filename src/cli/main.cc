@@ -15,8 +15,8 @@
 #include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
 #include "cli/repository_commands.h"
-#include "runtime/fiber.h"
 #include "replication/tree/replica_registry.h"
+#include "runtime/fiber.h"
 #include "server/errors.h"
 #include "server/node_process.h"
 
@@ -371,7 +371,8 @@ class CommandLine {
     up->option_defaults()->always_capture_default();
     up->add_option("--nodes", options.node_count, "Spread over east, central and west")
         ->check(CLI::Range(1, 9));
-    up->add_option("--replicas", options.replica_count, "Read-only replicas; each takes 3 more ports")
+    up->add_option("--replicas", options.replica_count,
+                   "Read-only replicas; each takes 3 more ports")
         ->check(CLI::Range(std::size_t{0}, max_replica_count));
     up->add_option("--host", options.host, "The address to listen on");
     up->add_option("--base-port", options.base_port, "The first of 30 ports, and the first for SQL")

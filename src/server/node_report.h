@@ -58,6 +58,6 @@ std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
                                              std::string_view local_name);
 // The same for the nodes of kind "replica". A node knows only its own state and its children's.
 std::vector<MemberSummary> summarize_replicas(const ReplicaStatus& status,
- std::string_view local_name);
+                                              std::string_view local_name);
 
 }  // namespace quorate

@@ -36,8 +36,7 @@ def read_from_replicas(cluster: Cluster, record: Record, seed: int) -> Iterator[
             record.violations.append(f"the client of {node.name} failed: {traceback.format_exc()}")
 
     threads = [
-        threading.Thread(target=run_client, args=[node], daemon=True)
-        for node in cluster.replicas
+        threading.Thread(target=run_client, args=[node], daemon=True) for node in cluster.replicas
     ]
     for thread in threads:
         thread.start()

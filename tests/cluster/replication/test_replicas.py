@@ -147,7 +147,9 @@ def test_status_metrics_and_verify_cover_replicas(hub_cluster: Cluster) -> None:
         "SELECT name, state, is_local FROM quorate.nodes WHERE weight = 0 ORDER BY name"
     ) == [("hub-1", "synced", True), ("hub-2", "synced", False)]
     query = "SELECT pg_backend_pid() / 10000000"
-    assert len({node.execute_sql(query)[0] for node in hub_cluster.nodes + hub_cluster.replicas}) == 5
+    assert (
+        len({node.execute_sql(query)[0] for node in hub_cluster.nodes + hub_cluster.replicas}) == 5
+    )
 
 
 def test_backup_from_replica_restores(create_cluster: ClusterFactory, tmp_path: Path) -> None:
@@ -293,7 +295,7 @@ def test_replica_replaces_its_storage(create_cluster: ClusterFactory, fault: str
     cluster = create_cluster(node_count=1)
     (replica,) = start_with_replicas(cluster, ["hub"])
     insert_items(cluster.nodes[0], 1, 2000, value_size=1000)
-    query = "SELECT sum(hashtext(value)) FROM items"
+    query = "SELECT md5(string_agg(value, '' ORDER BY id)) FROM items"
     expected_rows = replica.execute_sql(query)
     replica.stop_process()
     if fault == "damaged":
