@@ -40,7 +40,10 @@ than the voter's true time, so a cycle only repeats an old proof. It assumes equ
 Every replica instead plans the whole tree from the registry, without the nodes that have failed it. The children of a dead node exclude the same node, so they agree on its successor.
 A parent has a lower index, so a full parent displaces its highest child; otherwise later replicas could fill the voters and starve the first, which has no other choice.
 
-**A diverged replica stores no flag.** It asks the voters again every second, and nothing but their acceptance lets it append or install. A false alarm therefore heals by itself.
+**A search for a parent is bounded.** Without a quorum every node refuses, and each replica first dialed every earlier one in a loop. With a limit of 8 failures and a delay that grows with the rank,
+21 replicas still took 8% of a core each, and 15% of the remaining voter's. So a failed search is now followed by four that try only the planned parent.
+
+**A diverged replica stores no flag.** It keeps asking the voters, and nothing but their acceptance lets it append or install. A false alarm therefore heals by itself.
 If the parent has forgotten the child's epoch and evicted its entry, the child is accepted only if `history_epoch` shows no election by copies since.
 
 **A recovered log is not trusted to be stable** until a parent has confirmed its last entry, because the directory may have been a voter's.

@@ -182,7 +182,8 @@ void DevCluster::write_endpoints(const Configuration& configuration,
   const Json sites = read_emulated_sites();
   Json document = {{"user", "admin"}, {"password", password}, {"database", "quorate"}};
   for (const NodeConfiguration& node : configuration.nodes) {
-    document["nodes"].push_back(
+    // The benchmark writes through every entry of "nodes".
+    document[node.is_replica ? "replicas" : "nodes"].push_back(
         {{"name", node.name},
          {"site", node.site},
          {"host", node.sql_address.host},

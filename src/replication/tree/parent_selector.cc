@@ -8,9 +8,10 @@ namespace quorate {
 namespace {
 
 // Each attempt costs both nodes a TLS handshake, and without a quorum all replicas search at once.
-// So a search goes on with the voters after this many failures, and a later replica repeats its
-// search less often.
+// So a search goes on with the voters after this many failures, a failed one is followed by a few
+// that try only the planned parent, and a later replica searches less often.
 constexpr std::size_t max_failure_count = 8;
+constexpr int max_short_search_count = 4;
 constexpr Duration min_retry_delay = std::chrono::milliseconds(200);
 constexpr Duration retry_delay_per_rank = std::chrono::milliseconds(50);
 
@@ -45,6 +46,11 @@ bool ParentSelector::is_voter(NodeId node) const {
 }
 
 std::optional<PeerAddress> ParentSelector::choose_parent() {
+  if (short_search_count_ > 0 && !failed_nodes_.empty()) {
+    --short_search_count_;
+    failed_nodes_.clear();
+    return std::nullopt;
+  }
   std::vector<NodeId> excluded_nodes = failed_nodes_;
   if (failed_nodes_.size() >= max_failure_count) {
     std::ranges::transform(nodes_.replicas, std::back_inserter(excluded_nodes), &PeerAddress::id);
@@ -52,6 +58,7 @@ std::optional<PeerAddress> ParentSelector::choose_parent() {
   if (const PeerAddress* parent = plan_parent(nodes_, local_node_, excluded_nodes)) {
     return *parent;
   }
+  short_search_count_ = max_short_search_count;
   failed_nodes_.clear();
   return std::nullopt;
 }

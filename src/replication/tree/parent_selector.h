@@ -19,11 +19,12 @@ class ParentSelector {
   // addresses come first then. `registry` may be null.
   void set_nodes(const View& view, const ReplicaRegistry* registry, bool is_synced);
 
-  // Nullopt once every candidate has failed. The next call then starts with the best one again.
+  // Nullopt at the end of a failed search. The next call then starts with the best one again.
   [[nodiscard]] std::optional<PeerAddress> choose_parent();
   // The time to wait before that call.
   [[nodiscard]] Duration get_retry_delay() const;
   void record_failure(NodeId node);
+  void record_acceptance() { short_search_count_ = 0; }
 
   // The parent that this node would have if its oldest failure were over, unless that is `parent`.
   // Probe it, and then report the result.
@@ -38,6 +39,8 @@ class ParentSelector {
   TreeNodes nodes_;
   // The one that was probed longest ago comes first.
   std::vector<NodeId> failed_nodes_;
+  // The remaining searches that end after their first failure.
+  int short_search_count_ = 0;
 };
 
 }  // namespace quorate

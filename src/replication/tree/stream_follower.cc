@@ -83,6 +83,7 @@ void StreamFollower::handle_update(BootId sender_boot, const StreamUpdate& updat
   subscription.reply_time = current_time;
   parts_.log.record_parent(subscription.parent.id, subscription.parent.name, current_time);
   parts_.log.mark_all_stable();
+  selector_.record_acceptance();
   if (status_.parent_name != subscription.parent.name) {
     status_ = {.is_replica = true,
                .parent_name = subscription.parent.name,

@@ -8,8 +8,15 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from cluster import Cluster, Node, get_release_directory, wait_until
-from disk_damage import damage_largest_table_file
+from cluster import (
+    Cluster,
+    Node,
+    get_release_directory,
+    reserve_loopback_address,
+    run_program,
+    wait_until,
+)
+from disk_damage import flip_bit
 
 LINEARIZABLE = "-c quorate.read_consistency=linearizable"
 ClusterFactory = Callable[..., Cluster]
@@ -299,7 +306,9 @@ def test_replica_replaces_its_storage(create_cluster: ClusterFactory, fault: str
     expected_rows = replica.execute_sql(query)
     replica.stop_process()
     if fault == "damaged":
-        damage_largest_table_file(cluster, replica)
+        paths = replica.data_directory.glob("storage/database-*/*.table")
+        size, path = max((path.stat().st_size, path) for path in paths)
+        flip_bit(path, size // 2)
     else:
         shutil.rmtree(replica.data_directory / "storage")
     replica.start_process()
@@ -313,6 +322,7 @@ def test_replica_replaces_its_storage(create_cluster: ClusterFactory, fault: str
         return True
 
     wait_until(has_expected_rows, "the replica answers again")
+    assert ("snapshot installed" in replica.read_log()) == (fault == "damaged")
     cluster.verify_data()
 
 
@@ -335,6 +345,19 @@ def test_replica_needs_cluster_version_6(create_cluster: ClusterFactory) -> None
     cluster.run_command("node", "add", "--node", replica.name)
     assert count_items(replica) == 0
     cluster.verify_data()
+
+
+def test_dev_cluster_has_replicas(tmp_path: Path) -> None:
+    host, reservation = reserve_loopback_address()
+    arguments = ["--nodes", 1, "--replicas", 2, "--host", host, "--base-port", 18500]
+    arguments += ["--set", "memory_budget=256MiB", "--set", "sql_thread_count=1"]
+    with reservation:
+        try:
+            output = run_program("quorate", "dev", "up", "--directory", tmp_path, *arguments).stdout
+        finally:
+            run_program("quorate", "dev", "down", "--directory", tmp_path, check=False)
+    assert output.count("synced") == 3
+    assert "replica of east-1" in output
 
 
 def test_replica_certificate_cannot_start_a_voter(create_cluster: ClusterFactory) -> None:
