@@ -27,8 +27,8 @@ entries and the parent's whole state. So a loss needs no retransmission logic: a
 | A barrier covers every earlier acknowledgement | The parent starts a barrier of its own after the request arrives. No later barrier joins a requested round | `replica_barrier_skips_quorum`, `BarrierRoundsTest` |
 | A restart never takes back what was served | The log is synced only every 200 ms, so a process passes one barrier before it serves | `replica_skips_start_barrier` |
 | Entries outside the cluster's history are never overwritten or served | The cluster's identifier and the opening of the last entry's epoch are compared for each subscription, each process of the parent, and each checkpoint | `HistoryCheckTest`, `test_replica_with_abandoned_commits_keeps_them` |
-| A replica cannot vote or write | Its certificate's role gets no packet key. A voter passes its messages only to the `StreamServer` | `test_replica_certificate_cannot_start_a_voter` covers the replica's own check only |
-| No replica slows a voter | 8 children at most, 8 MiB outstanding each, pins that yield, and catch-up within the transfer budget | No test |
+| A replica cannot vote or write | Its certificate's role gets no packet key. A voter passes its messages only to the `StreamServer` | `ReplicaCertificateReachesOnlyTheTree` |
+| No replica slows a voter | 8 children at most, 8 MiB outstanding each, pins that yield, and catch-up within the transfer budget | `test_full_voter_prefers_lower_indexes`; the other three have no test |
 
 ## Decisions
 

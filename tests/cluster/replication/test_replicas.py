@@ -195,6 +195,41 @@ def test_tree_repairs_itself_without_a_view_change(create_cluster: ClusterFactor
     cluster.verify_data()
 
 
+def test_full_voter_prefers_lower_indexes(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(
+        node_count=1, settings={"memory_budget": "256MiB", "sql_thread_count": 1}
+    )
+    voter = cluster.nodes[0]
+    first, *_, last = replicas = [cluster.define_replica("hub") for _ in range(9)]
+    cluster.write_configuration()
+    cluster.start_nodes([voter], state="uninitialized")
+    cluster.run_command("init")
+
+    # Each replica listens at another port than the others know, so only the voter can be a parent.
+    def start_replica(node: Node) -> None:
+        node.peer_port += 100
+        cluster.write_configuration()
+        node.start_process()
+        wait_until(node.has_started, f"node {node.name} answers")
+        node.peer_port -= 100
+
+    def wait_for_children(expected: Sequence[Node]) -> None:
+        names = sorted(node.name for node in expected)
+        wait_until(
+            lambda: sorted(voter.get_status()["tree"]["children"]) == names,
+            f"the voter's children are {names}",
+        )
+
+    for node in reversed(replicas):
+        start_replica(node)
+    wait_for_children(replicas[:8])
+    wait_until(lambda: last.get_status()["state"] != "synced", "the last replica is not synced")
+    first.kill_process()
+    wait_for_children(replicas[1:])
+    start_replica(first)
+    wait_for_children(replicas[:8])
+
+
 def test_replicas_refuse_reads_without_a_quorum(create_cluster: ClusterFactory) -> None:
     cluster = create_cluster(node_count=3)
     replicas = start_with_replicas(cluster, ["hub", "hub"])

@@ -371,6 +371,60 @@ TEST_F(PeerNetworkTest, StartFailsOnAnotherNodesCertificateOrAnAddressInUse) {
               HasSubstr("cannot listen on peer_address " + a_.address));
 }
 
+TEST_F(PeerNetworkTest, ReplicaCertificateReachesOnlyTheTree) {
+  const CredentialFiles files = get_node_credential_files(get_directory(), "b");
+  std::filesystem::remove(files.certificate);
+  std::filesystem::remove(files.private_key);
+  ASSERT_TRUE(
+      create_certificates(get_directory(), "tevrano", {{.name = "b", .is_replica = true}}).ok());
+  WorkerThread thread("test-protocol");
+  const auto load_credentials = [&](const std::string& name) {
+    return TlsCredentials::load(get_node_credential_files(get_directory(), name)).value();
+  };
+  const auto voter = PeerNetwork::start({"tevrano", a_, load_credentials("a")}, thread).value();
+  const auto replica = PeerNetwork::start({.cluster_name = "tevrano",
+                                           .local_node = b_,
+                                           .credentials = load_credentials("b"),
+                                           .role = CertificateRole::replica},
+                                          thread)
+                           .value();
+  std::atomic<int> mesh_message_count = 0;
+  std::atomic<bool> has_reply = false;
+  thread.post([&] {
+    // Both ends take the replica for a voter.
+    voter->set_peers({b_});
+    voter->set_receiver([&](NodeId, const SharedBytes&) { ++mesh_message_count; });
+    replica->set_peers({a_});
+    replica->send({&a_.id, 1}, Channel::stream, SharedBytes(std::string("vote")));
+  });
+  EXPECT_TRUE(wait_until([&] {
+    const std::vector<LinkStatistics> links = voter->get_link_statistics();
+    return !links.empty() &&
+           links[0].last_error == R"(the certificate identifies replica "b", expected node "b")";
+  }));
+  thread.post([&] {
+    replica->set_peers({});
+    voter->get_tree_network().set_receiver([&](NodeId sender, const SharedBytes& message) {
+      voter->get_tree_network().send({&sender, 1}, Channel::stream, message);
+    });
+    replica->get_tree_network().set_receiver([&](NodeId sender, const SharedBytes& message) {
+      has_reply = sender == a_.id && message.get_view() == "request";
+    });
+    replica->get_tree_network().set_peers({a_});
+  });
+  // A dial of the mesh that is still in progress may replace the tree's connection.
+  EXPECT_TRUE(wait_until([&] {
+    thread.post([&] {
+      replica->get_tree_network().send({&a_.id, 1}, Channel::stream,
+                                       SharedBytes(std::string("request")));
+    });
+    return has_reply.load();
+  }));
+  EXPECT_FALSE(voter->get_link_statistics().at(0).is_connected);
+  thread.stop();
+  EXPECT_EQ(mesh_message_count, 0);
+}
+
 TEST_F(PeerNetworkTest, AdminCallsReturnResponsesAndErrors) {
   const auto a = start_node(a_, {});
   const auto client = connect_admin();
