@@ -41,7 +41,7 @@ Every replica instead plans the whole tree from the registry, without the nodes 
 A parent has a lower index, so a full parent displaces its highest child; otherwise later replicas could fill the voters and starve the first, which has no other choice.
 
 **A search for a parent is bounded.** Without a quorum every node refuses, and each replica first dialed every earlier one in a loop. With a limit of 8 failures and a delay that grows with the rank,
-21 replicas still took 8% of a core each, and 15% of the remaining voter's. So a failed search is now followed by four that try only the planned parent.
+21 replicas still took 8% of a core each, and 15% of the remaining voter's. So a failed search is now followed by four that try only the planned parent; its gain is not measured.
 
 **A diverged replica stores no flag.** It keeps asking the voters, and nothing but their acceptance lets it append or install. A false alarm therefore heals by itself.
 If the parent has forgotten the child's epoch and evicted its entry, the child is accepted only if `history_epoch` shows no election by copies since.
@@ -64,6 +64,10 @@ One voter and three replicas in one site, of which the first feeds the others; t
 | From an acknowledgement until it is visible two levels down, 200 samples | Median 18 ms, p99 21 ms |
 | The same right after the parent's SIGKILL, twice | 81 and 68 ms |
 | After its SIGSTOP | 517 ms |
+
+A local cluster with 21 replicas formed its tree, lost and regained its quorum, and formed the tree again. The simulator's scenario passed 1,200 seeds with 3,987 snapshots.
+Three things worked in one run by hand and have no test yet: row expiry under a linearizable read, a transaction of 120 MB, and an incremental snapshot from a replica.
+Log archiving from a replica has not been tried.
 
 Not measured: 100 replicas, the peak rate, delayed or lossy links, and the cost to the voters' commit latency.
 
