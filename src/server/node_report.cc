@@ -57,6 +57,29 @@ Json describe_member(const MemberSummary& member) {
           {"applied_sequence_number", member.applied_sequence_number.value}};
 }
 
+Json describe_tree(const TreeStatus& tree) {
+  Json children = Json::array();
+  std::ranges::transform(tree.children, std::back_inserter(children), &PeerSummary::name);
+  return {{"parent", tree.parent_name.empty() ? Json() : Json(tree.parent_name)},
+          {"depth", tree.depth},
+          {"children", std::move(children)},
+          {"has_diverged", tree.has_diverged},
+          {"refusal", tree.refusal.empty() ? Json() : Json(tree.refusal)}};
+}
+
+Json describe_replicas(const TreeStatus& tree) {
+  Json replicas = Json::array();
+  if (tree.registry) {
+    for (const auto& [descriptor, index] : *tree.registry) {
+      replicas.push_back({{"name", descriptor.name},
+                          {"site", descriptor.site},
+                          {"peer_address", descriptor.peer_address},
+                          {"index", index}});
+    }
+  }
+  return replicas;
+}
+
 Json describe_link(const LinkStatistics& link) {
   return {{"peer", link.peer_name},
           {"is_connected", link.is_connected},
@@ -88,7 +111,8 @@ std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
   std::vector<MemberSummary> members;
   for (const ViewNode& node : status.view.nodes) {
     MemberSummary member{.descriptor = node.descriptor,
-                         .state = "unreachable",
+                         // A replica has no link to the voters, except perhaps to its parent.
+                         .state = status.tree.is_replica ? "unknown" : "unreachable",
                          .is_sequencer = is_view_current && node.id == status.view.sequencer,
                          .is_member = is_view_current && node.member_boot,
                          .is_voter = node.is_voter};
@@ -132,6 +156,27 @@ std::string format_statements_json(sql::Engine& engine) {
   return statements.dump();
 }
 
+std::vector<MemberSummary> summarize_replicas(const ReplicaStatus& status,
+                                              std::string_view local_name) {
+  std::vector<MemberSummary> replicas;
+  if (!status.tree.registry) {
+    return replicas;
+  }
+  for (const auto& [descriptor, index] : *status.tree.registry) {
+    MemberSummary& replica = replicas.emplace_back(MemberSummary{descriptor, "unknown"});
+    const auto child = std::ranges::find(status.tree.children, descriptor.name, &PeerSummary::name);
+    if (descriptor.name == local_name) {
+      replica.state = get_state_name(status.state);
+      replica.durable_sequence_number = status.durable_sequence_number;
+      replica.applied_sequence_number = status.applied_sequence_number;
+    } else if (child != status.tree.children.end()) {
+      replica.state = get_state_name(child->state);
+      replica.applied_sequence_number = child->applied_sequence_number;
+    }
+  }
+  return replicas;
+}
+
 std::string format_status_json(const NodeReport& report) {
   const ReplicaStatus& status = report.replica;
   Json member_names = Json::array();
@@ -156,6 +201,8 @@ std::string format_status_json(const NodeReport& report) {
   const Json document = {
       {"name", report.node.name},
       {"site", report.node.site},
+      {"kind", status.tree.is_replica ? "replica" : "voter"},
+      {"is_read_only", report.is_read_only},
       {"cluster_name", report.cluster_name},
       {"cluster_id", fmt::to_string(status.view.cluster_id.value)},
       {"version", QUORATE_VERSION},
@@ -194,6 +241,8 @@ std::string format_status_json(const NodeReport& report) {
       {"commit_wait",
        {{"upper_bounds_seconds", bounds}, {"counts", report.transactions.commit_wait_counts}}},
       {"nodes", std::move(nodes)},
+      {"replicas", describe_replicas(status.tree)},
+      {"tree", describe_tree(status.tree)},
       {"file_nodes", std::move(file_node_names)},
       {"links", std::move(links)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);

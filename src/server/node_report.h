@@ -32,6 +32,7 @@ struct NodeReport {
   BackupStatistics backups;
   WallTime certificate_expiry_time;
   std::uint64_t memory_budget = 0;
+  bool is_read_only = false;
   bool is_drained = false;
   bool is_degraded = false;
   // See DegradationMonitor.
@@ -48,7 +49,7 @@ std::string format_metrics(const NodeReport& report);
 // One configured node, as the local node sees it.
 struct MemberSummary {
   NodeDescriptor descriptor;
-  // A NodeState's name, or "unreachable".
+  // A NodeState's name, "unreachable", or "unknown" if the two nodes have no link.
   std::string_view state;
   bool is_sequencer = false;
   bool is_member = false;
@@ -59,5 +60,8 @@ struct MemberSummary {
 
 std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
                                              std::string_view local_name);
+// The same for the nodes of kind "replica". A node knows only its own state and its children's.
+std::vector<MemberSummary> summarize_replicas(const ReplicaStatus& status,
+                                              std::string_view local_name);
 
 }  // namespace quorate

@@ -19,7 +19,7 @@ struct PeerNetworkOptions {
   std::string cluster_name;
   // The node listens on local_node.address, for TCP and for UDP.
   PeerAddress local_node;
-  // Must hold the node certificate of local_node.name in cluster_name.
+  // Must hold the certificate of local_node.name in cluster_name, with `role`.
   std::shared_ptr<TlsCredentials> credentials;
   // Invoked on the protocol thread's executor.
   AdminHandler admin_handler;
@@ -27,6 +27,8 @@ struct PeerNetworkOptions {
   std::size_t queue_byte_limit = max_queue_byte_count;
   // Unless it is empty, the node listens here instead, and still announces local_node.address.
   std::string listen_address;
+  // CertificateRole::replica for a node of that kind, which must not call set_peers().
+  CertificateRole role = CertificateRole::node;
 };
 
 // Counters run from process start.
@@ -61,6 +63,8 @@ class PeerNetwork : public Network {
 
   // One element per peer. Thread-safe.
   [[nodiscard]] virtual std::vector<LinkStatistics> get_link_statistics() const = 0;
+  // See TreeNetwork. It shares the peer port.
+  [[nodiscard]] virtual Network& get_tree_network() = 0;
 };
 
 }  // namespace quorate
