@@ -50,6 +50,9 @@ Its waiting requests at first ended too, so a pause of the sequencer gave 40001 
 Some 40001s under faults named a changed row, although that row was locked. The lock had ended with a paused node, and
 revalidation met the next holder's write before the sequencer saw the claim. The error now names the lock.
 
+Reports had no ranks, so a new sequencer queued a waiting upgrade by its arrival. An earlier waiter then passed it, and got 40P01 with its next request.
+The copy could have recomputed an upgrade's rank, but not those that the deadlock search assigns. Each report now lists the requests that have moved to the front.
+
 ## Measurements
 
 The same blocks on five nodes, with 100 clients and SIGTERM to the sequencer: none of about 5,000 failed, in one run of 6 s.

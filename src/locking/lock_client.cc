@@ -178,6 +178,11 @@ bool LockClient::handle_marker(std::string_view payload) {
         orphan_numbers.emplace(event.id.number, event.request->owner_number);
       }
     }
+    for (const LockId id : report.front_ids) {
+      if (const QueuedLock* waiter = table_copy_.find_lock(id)) {
+        table_copy_.set_rank(*waiter, front_rank);
+      }
+    }
     if (report.is_complete) {
       acquisitions = reconcile_requests();
     }

@@ -122,8 +122,8 @@ std::string encode_lock_report(const LockReport& report) {
   std::string payload(lock_report_prefix);
   Encoder encoder(payload);
   encoder(report);
-  // A report without any epoch has the format of cluster version 5.
-  if (std::ranges::any_of(report.events, [](const LockEvent& event) {
+  // A report without any epoch or front_ids has the format of cluster version 5.
+  if (!report.front_ids.empty() || std::ranges::any_of(report.events, [](const LockEvent& event) {
         return event.request && event.request->epoch;
       })) {
     for (const LockEvent& event : report.events) {
@@ -131,6 +131,9 @@ std::string encode_lock_report(const LockReport& report) {
         encoder(event.request->epoch);
       }
     }
+  }
+  if (!report.front_ids.empty()) {
+    encoder(report.front_ids);
   }
   return payload;
 }
@@ -147,6 +150,9 @@ LockReport decode_lock_report(std::string_view payload) {
         decoder(event.request->epoch);
       }
     }
+  }
+  if (!decoder.is_at_end()) {
+    decoder(report.front_ids);
   }
   decoder.require_end();
   return report;

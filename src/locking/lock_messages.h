@@ -69,6 +69,9 @@ struct LockReport {
   // The table holds no request other than those of `events`.
   bool is_complete = false;
   std::vector<LockEvent> events;
+  // From cluster version 6: waiting requests that wait only for holders after `events`. Those of
+  // earlier reports still do. encode_lock_report() encodes them.
+  std::vector<LockId> front_ids;
 
   void serialize(auto& archive) { archive(is_complete, events); }
 };

@@ -81,7 +81,8 @@ void LockService::inherit_locks(std::vector<QueuedLock> locks) {
                                                       queues.is_blocked(request, front_rank)));
     if (!is_superseded) {
       unconfirmed_boots_.insert(request.boot);
-      table_.acquire_lock(std::move(request), /*may_wait=*/true);
+      table_.acquire_lock(std::move(request), /*may_wait=*/true,
+                          /*passes_waiters=*/lock.rank == front_rank);
     }
   }
 }
@@ -376,7 +377,8 @@ void LockService::handle_turn_events(std::vector<LockEvent>& events) {
 
 LockEffects LockService::take_effects() {
   const LockQueues& queues = table_.get_queues();
-  LockReport report{std::exchange(is_listing_due_, false), table_.take_events()};
+  LockReport report{std::exchange(is_listing_due_, false), table_.take_events(),
+                    table_.take_front_ids()};
   for (const LockEvent& event : report.events) {
     const QueuedLock* lock = queues.find_lock(event.id);
     if (event.state == LockState::granted && lock != nullptr && lock->request.has_lifetime()) {
@@ -391,17 +393,23 @@ LockEffects LockService::take_effects() {
   if (report.is_complete) {
     std::erase_if(report.events,
                   [](const LockEvent& event) { return event.state <= LockState::granted; });
+    report.front_ids.clear();
     for (const QueuedLock* lock : queues.list_locks_by_rank()) {
       if (lock->request.is_sequencer_turn()) {
         continue;
+      }
+      if (lock->rank == front_rank) {
+        report.front_ids.push_back(lock->request.id);
       }
       report.events.push_back({lock->request.id,
                                lock->is_granted() ? LockState::granted : LockState::waiting,
                                lock->request});
     }
   }
+  std::erase_if(report.front_ids,
+                [this](LockId id) { return !epoch_ || id.number >= min_sequencer_turn_number; });
   return {std::move(mutations), encode_lock_report(report),
-          report.is_complete || !report.events.empty()};
+          report.is_complete || !report.events.empty() || !report.front_ids.empty()};
 }
 
 std::string LockService::update_stored_locks(std::span<const LockEvent> events) {

@@ -24,13 +24,13 @@ bool allows_overtaking(const LockRequest& holder) {
 
 }  // namespace
 
-void LockTable::acquire_lock(LockRequest request, bool may_wait) {
+void LockTable::acquire_lock(LockRequest request, bool may_wait, bool passes_waiters) {
   const LockId id = request.id;
   const LockId owner = request.get_owner();
   const auto is_held = [&](const KeyInterval& interval) {
     return queues_.is_held_by(interval.begin, owner);
   };
-  const LockRank rank = request.kind == LockKind::probe ||
+  const LockRank rank = passes_waiters || request.kind == LockKind::probe ||
                                 (request.is_sequencer_turn() && request.kind == LockKind::write) ||
                                 std::ranges::all_of(request.intervals, is_held)
                             ? front_rank
@@ -45,6 +45,9 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
   }
   events_.push_back({id, is_blocked ? LockState::waiting : LockState::granted, request});
   queues_.insert_lock(std::move(request), is_blocked ? rank : granted_rank);
+  if (is_blocked && rank == front_rank) {
+    front_ids_.push_back(id);
+  }
   owners_to_check_.insert(owner);
   restore_invariants();
   if (const QueuedLock* lock = is_blocked ? queues_.find_lock(id) : nullptr;
@@ -83,9 +86,7 @@ bool LockTable::prefer_lock(LockId id) {
   if (!preferred_ids_.insert(id).second) {
     return true;
   }
-  queues_.set_rank(*lock, front_rank);
-  add_grant_candidate(*lock);
-  owners_to_check_.insert(lock->request.get_owner());
+  move_to_front(*lock);
   restore_invariants();
   lock = queues_.find_lock(id);
   return lock != nullptr && !lock->is_granted();
@@ -122,6 +123,21 @@ void LockTable::erase_lock(const QueuedLock& lock, LockState state) {
   overtaken_counts_.erase(lock.request.id);
   preferred_ids_.erase(lock.request.id);
   queues_.erase_lock(lock);
+}
+
+std::vector<LockId> LockTable::take_front_ids() {
+  std::erase_if(front_ids_, [this](LockId id) {
+    const QueuedLock* lock = queues_.find_lock(id);
+    return lock == nullptr || lock->rank != front_rank;
+  });
+  return std::exchange(front_ids_, {});
+}
+
+void LockTable::move_to_front(const QueuedLock& lock) {
+  queues_.set_rank(lock, front_rank);
+  front_ids_.push_back(lock.request.id);
+  add_grant_candidate(lock);
+  owners_to_check_.insert(lock.request.get_owner());
 }
 
 void LockTable::add_grant_candidate(const QueuedLock& lock) {
@@ -187,9 +203,7 @@ std::vector<LockTable::WaitEdge> LockTable::find_cycle(LockId owner) const {
 void LockTable::break_cycle(const std::vector<WaitEdge>& cycle) {
   for (const auto& [waiter, blocker] : cycle) {
     if (!blocker->is_granted()) {
-      queues_.set_rank(*waiter, front_rank);
-      add_grant_candidate(*waiter);
-      owners_to_check_.insert(waiter->request.get_owner());
+      move_to_front(*waiter);
       return;
     }
   }

@@ -16,8 +16,8 @@ namespace quorate {
 // Performs no I/O and reads no clock, so identical calls produce identical events. Not thread-safe.
 class LockTable {
  public:
-  // Precondition: request.id is new.
-  void acquire_lock(LockRequest request, bool may_wait);
+  // Precondition: request.id is new. With `passes_waiters`, it waits only for holders.
+  void acquire_lock(LockRequest request, bool may_wait, bool passes_waiters = false);
   // Ends the request, if it exists, with the final `state`.
   void remove_lock(LockId id, LockState state);
   // Lets a waiting request pass all others. Returns false if it does not wait.
@@ -27,7 +27,9 @@ class LockTable {
 
   // The changes since the last call, in order.
   [[nodiscard]] std::vector<LockEvent> take_events() { return std::exchange(events_, {}); }
-  [[nodiscard]] bool has_events() const { return !events_.empty(); }
+  [[nodiscard]] bool has_events() const { return !events_.empty() || !front_ids_.empty(); }
+  // The requests that have got front_rank since the last call, and still have it.
+  [[nodiscard]] std::vector<LockId> take_front_ids();
   [[nodiscard]] const LockQueues& get_queues() const { return queues_; }
 
  private:
@@ -37,6 +39,7 @@ class LockTable {
   };
 
   void erase_lock(const QueuedLock& lock, LockState state);
+  void move_to_front(const QueuedLock& lock);
   void add_grant_candidate(const QueuedLock& lock);
   // Afterwards every waiting request is blocked, and no owner waits for itself.
   void restore_invariants();
@@ -49,6 +52,7 @@ class LockTable {
 
   LockQueues queues_;
   std::vector<LockEvent> events_;
+  std::vector<LockId> front_ids_;
   // Both are empty between calls. Candidates are in queue order.
   std::map<std::pair<LockRank, std::uint64_t>, LockId> grant_candidates_;
   std::set<LockId> owners_to_check_;

@@ -25,12 +25,19 @@ void LockLog::record_report(Process process, SequenceNumber batch_end, std::stri
     if (event.request) {
       QUORATE_EXPECT(known == requests_.end(), "locks", "request {} enters the table twice",
                      event.id.number);
-      requests_.push_back({event.id, event.request->epoch, event.state == LockState::granted});
+      requests_.push_back({event.id, event.request->epoch,
+                           event.state == LockState::granted ? granted_rank : back_rank});
     } else if (known != requests_.end() && event.state == LockState::granted) {
-      known->is_granted = true;
+      known->rank = granted_rank;
     } else if (known != requests_.end()) {
       requests_.erase(known);
     }
+  }
+  for (const LockId id : report.front_ids) {
+    const auto waiter = std::ranges::find(requests_, id, &Request::id);
+    QUORATE_EXPECT(waiter != requests_.end() && waiter->rank != granted_rank, "locks",
+                   "request {} moves to the front without waiting", id.number);
+    waiter->rank = front_rank;
   }
 }
 
@@ -46,11 +53,14 @@ void LockLog::check_inheritance(std::size_t node_index, SequenceNumber applied_s
   }
   std::vector<Request> inherited;
   for (const QueuedLock& lock : locks) {
-    inherited.push_back({lock.request.id, lock.request.epoch, lock.is_granted()});
+    inherited.push_back(
+        {lock.request.id, lock.request.epoch, lock.rank <= front_rank ? lock.rank : back_rank});
   }
   std::vector<Request> expected;
-  std::ranges::copy_if(requests_, std::back_inserter(expected), &Request::is_granted);
-  std::ranges::remove_copy_if(requests_, std::back_inserter(expected), &Request::is_granted);
+  for (const LockRank rank : {granted_rank, front_rank, back_rank}) {
+    std::ranges::copy_if(requests_, std::back_inserter(expected),
+                         [rank](const Request& request) { return request.rank == rank; });
+  }
   QUORATE_EXPECT(inherited == expected, "inheritance",
                  "n{} inherits {} requests at entry {}, which are not the {} of the log",
                  node_index, inherited.size(), applied_sequence_number, expected.size());

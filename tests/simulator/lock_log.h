@@ -28,7 +28,7 @@ class LockLog {
   struct Request {
     LockId id;
     Epoch epoch;
-    bool is_granted = false;
+    LockRank rank = back_rank;
 
     friend bool operator==(const Request&, const Request&) = default;
   };

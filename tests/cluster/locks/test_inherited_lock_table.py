@@ -48,6 +48,27 @@ def test_waiters_keep_their_order(sessions):
     assert sessions.fetch_rows("SELECT visits FROM docks WHERE id = 0") == [(list(range(7)),)]
 
 
+def test_upgrade_stays_ahead_of_earlier_waiter(sessions):
+    sessions.create_schema(SCHEMA)
+    lock = "SELECT FROM docks WHERE id = 0 FOR"
+    upgrader, sharer = (sessions.begin_block(node, f"{lock} KEY SHARE") for node in (0, 1))
+    writer = sessions.begin_block(2, f"{lock} NO KEY UPDATE")
+    calls = [
+        sessions.start_blocked_statement(connection, f"{statements} UPDATE; COMMIT", writer)
+        for connection, statements in [
+            (sessions.begin_block(0), f"{lock} SHARE; {lock}"),
+            (upgrader, lock),
+        ]
+    ]
+    writer.execute("COMMIT")
+    for node in sessions.nodes:
+        sessions.cluster.run_command("sequencer", "move", "--node", node.name)
+
+    sharer.execute("COMMIT")
+
+    assert [call.result().sqlstate for call in calls] == [SUCCESS, SUCCESS]
+
+
 def test_only_the_locks_of_a_killed_sequencer_end(start_cluster):
     cluster = start_cluster()
     cluster.execute_setup(SCHEMA)
