@@ -90,6 +90,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Replays that wait on the sequencer](parked-replays.md)
 - [Grants before they are stable](early-grants.md)
 - [Passing a row on before its commit is stable](lock-transfers.md)
+- [Inserts that do not wait for their locks](pending-inserts.md)
 - [Locks that outlive their epoch](inherited-lock-table.md)
 - [Write locks at READ COMMITTED](write-locks.md)
 - [A READ COMMITTED statement runs at most twice](two-runs.md)

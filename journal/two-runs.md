@@ -67,8 +67,7 @@ acted on a later commit. Deferring all confirmations to the end of a pipeline wo
 
 ## Generated keys stay locked
 
-A build took no lock on keys from `nextval` or `gen_random_uuid`, nor on the keys of a new parent's children, and validated them at the commit. It is on the branch
-`generated-keys`. Independent testing (a model) found two faults, so it was reverted:
+[Pending inserts](pending-inserts.md) have since removed their round trip. An earlier build took no lock on keys from `nextval` or `gen_random_uuid`, nor on the keys of a new parent's children, and validated them at the commit. It is commit cce3b775. Independent testing (a model) found two faults, so it was reverted:
 
 - After another session had committed the same key, the block's next snapshot showed that row's index entries beside its own row. Each new snapshot would have to validate the keys.
 - A key stayed exempt after a rollback of its parent's insert, so an upsert of it got 23505 at the commit.

@@ -161,6 +161,7 @@ bool LockClient::handle_marker(std::string_view payload) {
   // Any request of this node that it no longer wants is released, whatever became of its release.
   OwnerNumbers orphan_numbers;
   std::vector<LockAcquisition> acquisitions;
+  bool may_recall_lock = false;
   {
     const std::scoped_lock lock(mutex_);
     releases_.set_position(releases_.get_position() + 1);
@@ -174,6 +175,9 @@ bool LockClient::handle_marker(std::string_view payload) {
     }
     for (const LockEvent& event : report.events) {
       update_copy(event);
+      may_recall_lock |=
+          event.request && !cached_locks_.empty() &&
+          (event.state == LockState::waiting || event.request->kind == LockKind::cached);
       if (event.id.client == client_id_ && !handle_own_event(event) && event.request) {
         orphan_numbers.emplace(event.id.number, event.request->owner_number);
       }
@@ -192,6 +196,9 @@ bool LockClient::handle_marker(std::string_view payload) {
   }
   for (const LockAcquisition& acquisition : acquisitions) {
     submit_acquisition(acquisition);
+  }
+  if (may_recall_lock) {
+    release_recalled_locks();
   }
   return true;
 }
@@ -374,11 +381,12 @@ bool LockClient::is_being_removed(std::string_view key, LockId owner) const {
   return table_copy_.find_held_key({key, {}}, LockMode::row_share, is_selected).has_value();
 }
 
-std::set<LockId> LockClient::list_holders(const LockRequest& request, LockId owner) const {
+std::set<LockId> LockClient::list_holders(const LockRequest& request, LockId owner,
+                                          bool includes_cached) const {
   const std::scoped_lock lock(mutex_);
   std::set<LockId> ids;
   const auto add_holder = [&](const LockRequest& holder) {
-    if (holder.get_owner() != owner) {
+    if (holder.get_owner() != owner && (includes_cached || holder.kind != LockKind::cached)) {
       ids.insert(holder.id);
     }
     return false;
@@ -413,7 +421,9 @@ std::set<std::int32_t> LockClient::list_blocking_processes(std::int32_t process_
   const std::scoped_lock lock(mutex_);
   std::set<std::int32_t> process_ids;
   const auto add_process = [&](const LockRequest& blocker) {
-    process_ids.insert(blocker.process_id);
+    if (blocker.kind != LockKind::cached) {
+      process_ids.insert(blocker.process_id);
+    }
   };
   // Only a request's own node knows whether its session waits, which it usually does not for its
   // references.

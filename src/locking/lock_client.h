@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -81,6 +82,13 @@ class LockClient {
   void release_lock(std::uint64_t number);
   void forget_lock(std::uint64_t number);
 
+  // Invokes `submit` and returns true if this node holds each of `table_keys` in mode
+  // row_exclusive, and releases none of them before `submit` returns. So a request for those keys
+  // that `submit` makes with passes_waiters is granted ahead of every conflicting one. Otherwise it
+  // requests the missing keys for later calls. Precondition: the cluster version is at least 6.
+  bool use_cached_locks(std::span<const std::string> table_keys, MonotonicTime current_time,
+                        absl::FunctionRef<void()> submit);
+
   // For the holder of the row `key`. Returns the number of this node's oldest undecided request
   // with that transfer_key, or zero. No request is returned twice. Without `may_pass_others`,
   // returns zero if a conflicting request waits that could get no offer here.
@@ -126,7 +134,8 @@ class LockClient {
   // Whether a READ COMMITTED block other than that of `owner` has removed the key.
   [[nodiscard]] bool is_being_removed(std::string_view key, LockId owner) const;
   // The granted requests of other owners that conflict with `request`.
-  [[nodiscard]] std::set<LockId> list_holders(const LockRequest& request, LockId owner) const;
+  [[nodiscard]] std::set<LockId> list_holders(const LockRequest& request, LockId owner,
+                                              bool includes_cached = true) const;
   [[nodiscard]] std::size_t get_table_size() const;
   // The requests without a time limit that are first in the queues in which request `number` waits.
   [[nodiscard]] std::set<LockId> list_lasting_blockers(std::uint64_t number) const;
@@ -142,6 +151,14 @@ class LockClient {
     // A complete report has followed its entry into the table.
     bool is_relisted = false;
   };
+  struct CachedLock {
+    // Null while its request is being submitted.
+    std::shared_ptr<const LockTicket> ticket;
+    MonotonicTime request_time;
+    // The running calls of use_cached_locks() that rely on it.
+    int user_count = 0;
+    bool is_recalled = false;
+  };
   // The owner_number of each request, by the request's number.
   using OwnerNumbers = std::map<std::uint64_t, std::uint64_t>;
 
@@ -149,6 +166,9 @@ class LockClient {
   void submit_command(const LockCommand& command, absl::AnyInvocable<void(bool)> completion) const;
   void submit_acquisition(const LockAcquisition& acquisition);
   void submit_release(OwnerNumbers releases);
+  void request_cached_lock(const std::string& table_key, MonotonicTime current_time);
+  // Releases the cached locks without a user that another request waits for, or that are too old.
+  void release_recalled_locks();
 
   // These require mutex_.
   // Returns false if this node does not want the event's request, or no longer.
@@ -173,6 +193,8 @@ class LockClient {
   OwnerNumbers due_releases_;
   // The results of reserve_successor(). Some may have been decided since.
   std::set<std::uint64_t> successor_numbers_;
+  // By table key. The methods are in cached_locks.cc.
+  std::map<std::string, CachedLock> cached_locks_;
   // A request without a boot is one of this node's, and no report has listed it yet.
   LockQueues table_copy_;
   bool is_copy_complete_ = false;

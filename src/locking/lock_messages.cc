@@ -26,7 +26,7 @@ void transfer_claim(auto& archive, char tag, auto& claim) {
 }
 
 void validate_request(const LockRequest& request) {
-  if (request.kind > LockKind::shared_retry || request.mode > LockMode::access_exclusive) {
+  if (request.kind > LockKind::cached || request.mode > LockMode::access_exclusive) {
     throw DecodeError(fmt::format("lock request has kind={} and mode={}",
                                   static_cast<int>(request.kind), static_cast<int>(request.mode)));
   }

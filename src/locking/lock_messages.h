@@ -35,12 +35,14 @@ struct LockAcquisition {
   // From cluster version 6: what the requesting statement has read, as in a WriteSet. Unless it is
   // empty, the sequencer may send a GrantNotice.
   std::string read_set;
+  // From cluster version 6: it waits only for holders.
+  bool passes_waiters = false;
   // Not encoded. Unless it is empty, the request accepts a TransferOffer of this row.
   std::string transfer_key;
 
   void serialize(auto& archive) {
     archive(request, policy, group_size, max_group_count, snapshot);
-    serialize_trailing_tagged_fields(archive, tag_field<1>(read_set));
+    serialize_trailing_tagged_fields(archive, tag_field<1>(read_set), tag_field<2>(passes_waiters));
   }
 };
 

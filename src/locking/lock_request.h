@@ -34,6 +34,9 @@ enum class LockKind : std::uint8_t {
   reference,
   // As `retry`, but shares the intervals that the transaction only reads.
   shared_retry,
+  // From cluster version 6: a node's lock on a table, ahead of its blocks. Expires, and the node
+  // releases it for the first waiter. See LockClient::use_cached_locks().
+  cached,
 };
 
 // Names a request, or an owner: the session whose requests do not conflict with each other.
@@ -85,7 +88,9 @@ struct LockRequest {
   [[nodiscard]] bool is_for_retry() const {
     return kind == LockKind::retry || kind == LockKind::shared_retry;
   }
-  [[nodiscard]] bool has_lifetime() const { return is_for_retry() || kind == LockKind::write; }
+  [[nodiscard]] bool has_lifetime() const {
+    return is_for_retry() || kind == LockKind::write || kind == LockKind::cached;
+  }
   // Whether it ends, in that state, so that a deadlock fails no statement.
   [[nodiscard]] bool is_preemptible(bool is_granted) const {
     return is_granted ? !is_explicit() : is_for_retry() || kind == LockKind::reference;

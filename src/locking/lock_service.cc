@@ -194,7 +194,8 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
   request.epoch = request.kind == LockKind::advisory ? Epoch() : epoch_;
   const LockId id = request.id;
   const bool is_admitted = epoch_ && early_grants_.admit_request(acquisition, conflict_index);
-  table_.acquire_lock(std::move(request), acquisition.policy != LockWaitPolicy::no_wait);
+  table_.acquire_lock(std::move(request), acquisition.policy != LockWaitPolicy::no_wait,
+                      acquisition.passes_waiters);
   if (const QueuedLock* lock = is_admitted ? queues.find_lock(id) : nullptr;
       lock != nullptr && lock->is_granted()) {
     GrantNotice& notice = grant_notices_[boot];

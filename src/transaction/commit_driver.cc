@@ -213,6 +213,7 @@ class CommitDriver {
     }
     // Such a loss is the cause of any change of a locked row.
     locks_.throw_if_lock_lost();
+    locks_.get_pending_inserts().validate_keys(*services_.storage.get_snapshot());
     ConflictError conflict(std::move(outcome.verdict.conflicting_key),
                            outcome.verdict.winning_sequence_number,
                            workspace_.snapshot->get_sequence_number());
@@ -248,6 +249,7 @@ CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& loc
   while (true) {
     // The sequencer certifies only from the current snapshot, which resolve_updates() advances.
     locks.validate_unlocked_writes();
+    locks.get_pending_inserts().certify_parents();
     if (std::optional<CommitResult> result =
             CommitDriver(transaction, locks, options).run_protocol()) {
       return *std::move(result);

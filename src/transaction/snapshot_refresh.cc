@@ -69,6 +69,7 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   } else if (!replay_changed_commands(latest)) {
     compare_with_snapshot(*latest);
   }
+  locks.get_pending_inserts().follow_snapshot(*latest);
   replace_snapshot(std::move(latest));
   return true;
 }

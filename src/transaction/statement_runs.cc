@@ -69,6 +69,7 @@ void move_within_statement(Transaction::State& state) {
   }
   ReadCommittedState& read_committed = *state.read_committed;
   validate_lasting_reads(state, *latest, read_committed.write_deadlines.get_earliest_expiry());
+  state.locks.get_pending_inserts().follow_snapshot(*latest);
   // From here on, the rows of the finished queries may change, and so they may expire.
   read_committed.write_reads.clear_expiries();
   read_committed.write_reads.add_expiries(read_committed.write_deadlines);
@@ -140,15 +141,18 @@ void Transaction::State::validate_speculative_run(StatementValidation validation
       (statement_run == StatementRun::speculative && leaves_cursor)) {
     require_retry(RetryReason::abandoned_speculation);
   }
-  if (locks.get_transfers().has_pending_updates() && has_unlocked_reads(*this)) {
+  if (locks.has_pending_writes() && has_unlocked_reads(*this) &&
+      (locks.get_transfers().has_pending_updates() ||
+       locks.get_pending_inserts().wait_for_parents())) {
     require_retry(RetryReason::changed_rows);
   }
+  locks.is_generated_insert = locks.is_generated_insert && !has_unlocked_reads(*this);
   const WriteLockResult result = locks.lock_statement_writes(validation);
   if (result == WriteLockResult::changed) {
     require_retry(RetryReason::changed_rows);
   }
-  // Its row is then current, and the commit certifies the catalog.
-  if (result == WriteLockResult::transferred) {
+  // It has read only its own keys, and the commit certifies the catalog.
+  if (result == WriteLockResult::transferred || result == WriteLockResult::submitted) {
     validation = StatementValidation::none;
   }
   if (validation != StatementValidation::none || lacks_grants) {
@@ -188,6 +192,7 @@ void Transaction::refresh_for_final_run() {
   state.set_isolation_level(IsolationLevel::read_committed);
   state.locks_writes = true;
   state.locks.get_transfers().resolve_updates();
+  state.locks.resolve_pending_parents();
   state.locks.reserve_expected_keys();
   if (!state.locks.has_statement_barrier()) {
     wait_for_barrier();

@@ -165,8 +165,11 @@ std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client
 
 std::vector<QueuedLock> TransactionManager::list_applied_locks() {
   std::vector<QueuedLock> locks = services_->lock_client.list_locks();
-  // A request without a boot has not reached the sequencer, so it is in no queue yet.
-  std::erase_if(locks, [](const QueuedLock& lock) { return lock.request.boot == BootId{}; });
+  // A request without a boot has not reached the sequencer, so it is in no queue yet. A cached
+  // lock belongs to no session.
+  std::erase_if(locks, [](const QueuedLock& lock) {
+    return lock.request.boot == BootId{} || lock.request.kind == LockKind::cached;
+  });
   return locks;
 }
 

@@ -53,3 +53,8 @@ add_model_test(lock_transfers lock_transfers holds ${transfer_bounds})
 foreach(rule TOKEN VERDICT NEW_TOKEN TOKEN_RESET)
   add_model_test(WITHOUT_${rule} lock_transfers fails ${transfer_bounds} -DWITHOUT_${rule})
 endforeach()
+
+add_model_test(pending_inserts pending_inserts holds -DMAX_LENGTH=6)
+foreach(rule VALIDATION GRANT_POSITION PARENT_READ PARENT_WAIT CLAIM)
+  add_model_test(pending_inserts_WITHOUT_${rule} pending_inserts fails -DMAX_LENGTH=6 -DWITHOUT_${rule})
+endforeach()

@@ -59,6 +59,50 @@ std::vector<Oid> list_changed_tables(const PlanBody& body, const Catalog& catalo
   return table_oids;
 }
 
+// Whether each evaluation of `expression` gives a value that no other transaction gets.
+bool is_generated_value(const Expression& expression) {
+  const auto is_integer = [](Type type) {
+    return type.is(types::int2) || type.is(types::int4) || type.is(types::int8);
+  };
+  if (expression.kind == ExpressionKind::cast) {
+    const Expression& operand = *expression.arguments[0];
+    return is_integer(expression.type) && is_integer(operand.type) && is_generated_value(operand);
+  }
+  if (expression.kind != ExpressionKind::function ||
+      expression.function.definition->routine_oid != 0) {
+    return false;
+  }
+  const std::string& name = expression.function.definition->name;
+  return name == "nextval" || name == "gen_random_uuid" || name == "uuid_generate_v4";
+}
+
+std::vector<ColumnIndex> list_generated_columns(const ModifyNode& modify, const PlanNode& input) {
+  std::vector<ColumnIndex> columns;
+  if (modify.command != CommandKind::insert) {
+    return columns;
+  }
+  // Each row of VALUES may name the default.
+  const auto* values = input.find_details<ValuesNode>();
+  const auto is_generated = [values](const Expression& value) {
+    if (!value.is_slot() || values == nullptr) {
+      return is_generated_value(value);
+    }
+    const auto index = static_cast<std::size_t>(std::ranges::find(values->slots, value.index) -
+                                                values->slots.begin());
+    return index < values->slots.size() &&
+           std::ranges::all_of(
+               values->rows,
+               [index](const ExpressionList& row) { return is_generated_value(*row[index]); });
+  };
+  const ExpressionList& row = modify.actions[0].values;
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    if (row[column] != nullptr && is_generated(*row[column])) {
+      columns.push_back(static_cast<ColumnIndex>(column));
+    }
+  }
+  return columns;
+}
+
 class ModifyOperator final : public Operator {
  public:
   ModifyOperator(const PlanNode& node, PlanInstance& plan_instance)
@@ -91,6 +135,11 @@ class ModifyOperator final : public Operator {
     if (modify_.write_plan->triggers != nullptr || modify_.write_plan->capture != nullptr ||
         modify_.table->partitioning) [[unlikely]] {
       begin_operations();
+    }
+    if (Transaction& transaction = *instance.get_context().transaction;
+        transaction.is_read_committed() && transaction.get_locks().is_generated_insert)
+        [[unlikely]] {
+      pipeline_->set_generated_columns(list_generated_columns(modify_, input_node_));
     }
     has_changed_row_ = false;
     is_final_run_ = instance.get_context().transaction->get_statement_run() == StatementRun::final;

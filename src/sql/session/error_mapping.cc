@@ -9,9 +9,11 @@
 #include "common/codec.h"
 #include "common/mutation.h"
 #include "locking/lock_messages.h"
+#include "sql/table/generated_keys.h"
 #include "sql/table/key_owner.h"
 #include "sql/table/row_codec.h"
 #include "transaction/errors.h"
+#include "transaction/locks/pending_inserts.h"
 
 namespace quorate::sql {
 namespace {
@@ -76,6 +78,8 @@ SqlError convert_current_exception(const Catalog& catalog) {
     throw;
   } catch (const SqlError& error) {
     return error;
+  } catch (const PendingInsertError& conflict) {
+    return make_pending_insert_error(conflict, catalog);
   } catch (const ConflictError& conflict) {
     return make_conflict_error(conflict, catalog);
   } catch (const TransactionError& error) {

@@ -62,12 +62,19 @@ const Relation* locate_parent(const ForeignKey& foreign_key, auto get_value,
   return table;
 }
 
-// `get_value` maps an index into the constraint's columns to a value that is not NULL.
-bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction& transaction,
-                     ReadIntent intent) {
+struct ParentEntry {
+  const Relation* table = nullptr;
+  const Index* index = nullptr;
+  std::string key;
+};
+
+// `get_value` maps an index into the constraint's columns to a value that is not NULL. Returns
+// nullopt if no row can have that key.
+std::optional<ParentEntry> encode_parent_entry(const ForeignKey& foreign_key, auto get_value,
+                                               Transaction& transaction) {
   const Relation* table = locate_parent(foreign_key, get_value, transaction);
   if (table == nullptr) {
-    return false;
+    return std::nullopt;
   }
   const Index& index = table == foreign_key.parent
                            ? *foreign_key.parent_index
@@ -81,14 +88,25 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
     append_key(key, get_value(foreign_key.parent_key_order[key_index]),
                index.keys[key_index].order);
   }
-  const ReadMode mode{intent, Visibility::latest};
   if (key.size() > max_key_size) {
+    return std::nullopt;
+  }
+  return ParentEntry{table, &index, std::move(key)};
+}
+
+bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction& transaction,
+                     ReadIntent intent) {
+  std::optional<ParentEntry> entry = encode_parent_entry(foreign_key, get_value, transaction);
+  if (!entry) {
     return false;
   }
+  const Index& index = *entry->index;
+  std::string& key = entry->key;
+  const ReadMode mode{intent, Visibility::latest};
   if (intent != ReadIntent::existence) {
     return transaction.contains(key, mode);
   }
-  const StorageId row_storage_id = table->get_clustered_index().storage_id;
+  const StorageId row_storage_id = entry->table->get_clustered_index().storage_id;
   const bool is_clustered = index.storage_id == row_storage_id;
   std::string clustered_key;
   if (!(is_clustered ? transaction.contains(key, mode)
@@ -614,6 +632,21 @@ bool is_reference_satisfied(const ForeignKey& foreign_key, std::span<const Value
   return contains_parent(
       foreign_key, [&](std::size_t index) -> const Value& { return child_row[columns[index]]; },
       transaction, intent);
+}
+
+bool is_parent_inserted(const ForeignKey& foreign_key, std::span<const Value> child_row,
+                        Transaction& transaction) {
+  const std::vector<ColumnIndex>& columns = foreign_key.constraint->columns;
+  // Another transaction could insert the same child before its deferred check.
+  if (foreign_key.constraint->is_deferrable ||
+      std::ranges::any_of(columns,
+                          [&](ColumnIndex column) { return child_row[column].is_null(); })) {
+    return false;
+  }
+  const std::optional<ParentEntry> entry = encode_parent_entry(
+      foreign_key, [&](std::size_t index) -> const Value& { return child_row[columns[index]]; },
+      transaction);
+  return entry && transaction.get_locks().has_inserted_key(entry->key);
 }
 
 void throw_missing_parent(const ForeignKey& foreign_key, std::span<const Value> child_row,

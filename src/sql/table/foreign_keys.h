@@ -53,6 +53,10 @@ struct RowChange {
 [[nodiscard]] bool is_reference_satisfied(const ForeignKey& foreign_key,
                                           std::span<const Value> child_row,
                                           Transaction& transaction, ReadIntent intent);
+// Whether `child_row` references a row that `transaction` has inserted, so that no other
+// transaction can add such a child.
+[[nodiscard]] bool is_parent_inserted(const ForeignKey& foreign_key,
+                                      std::span<const Value> child_row, Transaction& transaction);
 [[noreturn]] void throw_missing_parent(const ForeignKey& foreign_key,
                                        std::span<const Value> child_row, StatementContext& context);
 

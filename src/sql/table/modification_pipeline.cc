@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/table/access_counters.h"
+#include "sql/table/generated_keys.h"
 #include "sql/table/partition_router.h"
 #include "sql/table/row_locks.h"
 #include "sql/table/violations.h"
@@ -222,6 +223,11 @@ bool ModificationPipeline::insert_row(std::span<Value> row) {
   }
   prepare_new_row(row);
   writer_.insert_row(row);
+  if (Transaction& transaction = *context_.transaction; writer_.takes_locks()) [[unlikely]] {
+    bool& is_generated = transaction.get_locks().is_generated_insert;
+    is_generated =
+        is_generated && has_only_generated_keys(plan_, generated_columns_, row, transaction);
+  }
   record_change({}, row);
   return true;
 }

@@ -14,6 +14,7 @@
 #include <memory>
 #include <span>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "sql/table/event_queue.h"
@@ -92,6 +93,12 @@ class ModificationPipeline {
   // For a caller that fires no statement triggers, in place of begin_operation().
   void set_updated_columns(const std::vector<ColumnIndex>& columns) { updated_columns_ = columns; }
 
+  // Call it before the first insert if every row has a new value of nextval() or a random UUID in
+  // each of `columns`. See TransactionLocks::is_generated_insert.
+  void set_generated_columns(std::vector<ColumnIndex> columns) {
+    generated_columns_ = std::move(columns);
+  }
+
   // These return false if a trigger has skipped the change. An update or a delete throws 27000 if a
   // routine has changed the row since it was read.
 
@@ -141,6 +148,7 @@ class ModificationPipeline {
   std::unique_ptr<PartitionRouter> router_;
   // Empty without triggers or partitions.
   std::vector<ColumnIndex> updated_columns_;
+  std::vector<ColumnIndex> generated_columns_;
   bool is_row_skipped_ = false;
 };
 

@@ -37,6 +37,9 @@ PartitionRouter::Leaf::Leaf(const WritePlan& plan, ModificationPipeline& root)
       pipeline(plan, root.statement_, root.context_),
       old_row(plan.table->columns.size()),
       new_row(old_row.size()) {
+  for (const ColumnIndex column : root.generated_columns_) {
+    pipeline.generated_columns_.push_back(map_column(*root.plan_.table, column, *plan.table));
+  }
   if (plan.triggers == nullptr) {
     return;
   }

@@ -42,6 +42,7 @@ class RowWriter {
   // Both must outlive the writer's use.
   RowWriter(const WritePlan& plan, StatementContext& context);
 
+  [[nodiscard]] bool takes_locks() const { return dependencies_ != nullptr; }
   // Assigns the row identifier, if the table has one. A copy of a stored row passes its deadline.
   void insert_row(std::span<Value> row, std::optional<WallTime> kept_deadline = {});
   // If `row` conflicts in one of the unique `arbiters` (empty: in any unique index), returns false

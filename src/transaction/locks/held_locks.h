@@ -37,7 +37,8 @@ class HeldLocks {
     std::size_t index = 0;
   };
 
-  // Precondition: `position` is greater than get_position().
+  // Unless `position` is greater than get_position(), removing a later lock on one of its keys also
+  // removes that key from the index.
   void add_lock(HeldLock lock, std::uint64_t position);
   // At the number of its request.
   void add_lock(HeldLock lock);

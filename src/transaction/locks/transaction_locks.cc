@@ -33,7 +33,8 @@ std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
 
 bool TransactionLocks::has_explicit_locks() const {
   const SessionLocks* session = requester_.find_session();
-  return get_request_count() > 0 || (session != nullptr && session->has_advisory_locks());
+  return get_request_count() > 0 || !pending_inserts_.is_empty() ||
+         (session != nullptr && session->has_advisory_locks());
 }
 
 void TransactionLocks::visit_required_locks(absl::FunctionRef<void(LockHandle&)> visit) const {
@@ -303,6 +304,42 @@ bool TransactionLocks::needs_resolved_updates(const WriteDependencies::Statement
   return false;
 }
 
+bool TransactionLocks::has_inserted_key(std::string_view key) const {
+  const BufferedWrite* write = transaction_.writes.find(key, transaction_.writes.get_position());
+  return write != nullptr && write->mutation.kind == MutationKind::put &&
+         !read_row(*transaction_.snapshot, key, nullptr).is_present();
+}
+
+bool TransactionLocks::try_submit_insert(const WriteDependencies::Statement& statement,
+                                         const LockAcquisition& acquisition) {
+  if (!is_generated_insert || acquisition.read_set.empty() || statement.last_write == nullptr) {
+    return false;
+  }
+  if (!acquisition.request.intervals.empty() &&
+      !pending_inserts_.try_submit_request(
+          acquisition, transaction_.writes.load_write(statement.last_write)->mutation.key)) {
+    return false;
+  }
+  transaction_.record_effect(Effect::lock_grant);
+  return true;
+}
+
+bool TransactionLocks::wait_for_pending_parents() {
+  if (!pending_inserts_.wait_for_parents()) [[likely]] {
+    return false;
+  }
+  grant_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
+  transaction_.lacks_grants = true;
+  transaction_.pending_refresh = PendingRefresh::required;
+  return true;
+}
+
+void TransactionLocks::resolve_pending_parents() {
+  if (wait_for_pending_parents()) {
+    transaction_.refresh_snapshot();
+  }
+}
+
 WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation validation) {
   WriteDependencies& dependencies = get_write_dependencies();
   LockAcquisition acquisition;
@@ -317,19 +354,26 @@ WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation vali
   if (transfers_.has_pending_updates() && needs_resolved_updates(statement, validation)) {
     return WriteLockResult::changed;
   }
+  // The request's keys are then the statement's only dependencies beside its reads.
+  if (validation != StatementValidation::always && conflicting_keys_.empty() &&
+      statement.depends_only_on_keys() && (is_generated_insert || !request.intervals.empty())) {
+    acquisition.read_set = transaction_.encode_speculative_reads();
+  }
+  if (try_submit_insert(statement, acquisition)) {
+    dependencies.add_statement(std::move(statement));
+    return WriteLockResult::submitted;
+  }
+  if (!request.intervals.empty() || validation == StatementValidation::always) {
+    wait_for_pending_parents();
+  }
   // A round trip for the table alone would prolong the block's row locks.
   if (locks_only_tables && get_request_count() > 0) {
     announce_table_keys(request);
   }
   const bool needs_request = !request.intervals.empty();
   if (needs_request) {
-    // The request's keys are then the statement's only dependencies beside its reads.
-    if (validation != StatementValidation::always && conflicting_keys_.empty() &&
-        statement.depends_only_on_keys()) {
-      acquisition.read_set = transaction_.encode_speculative_reads();
-      if (!acquisition.read_set.empty()) {
-        acquisition.transfer_key = find_transfer_key(statement, request);
-      }
+    if (!acquisition.read_set.empty()) {
+      acquisition.transfer_key = find_transfer_key(statement, request);
     }
     const EffectSet effects = transaction_.get_statement_effects();
     std::unique_ptr<LockHandle> handle;
@@ -448,8 +492,10 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   if (deferred_write_locks_ && deferred_write_locks_->release_undone_locks(position)) {
     requester_.get_session().has_unconfirmed_release_ = true;
   }
-  if (std::max(held_locks_.get_position(), reference_locks_.get_position()) > position) {
+  if (std::max({held_locks_.get_position(), reference_locks_.get_position(),
+                pending_inserts_.get_position()}) > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
+    pending_inserts_.release_locks_after(position);
     held_locks_.erase_locks_after(position);
     reference_locks_.release_locks_after(position);
   }
@@ -606,6 +652,18 @@ void TransactionLocks::wait_for_holders(LockRequest request,
   }
 }
 
+bool TransactionLocks::recall_cached_locks(const LockRequest& request) {
+  // The locks of an unresponsive node have ended by then.
+  constexpr Duration recall_timeout = std::chrono::seconds(5);
+  if (!transaction_.services.lock_client
+           .list_holders(request, requester_.get_owner(), /*includes_cached=*/false)
+           .empty()) {
+    return false;
+  }
+  wait_for_holders(request, SystemClock().get_monotonic_time() + recall_timeout);
+  return true;
+}
+
 std::unique_ptr<LockHandle> TransactionLocks::request_online_lock(const LockRequest& request) {
   std::optional<MonotonicTime> deadline;
   if (const TransactionClient* client = transaction_.client;
@@ -743,7 +801,8 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
         return held.kind == LockKind::statement && held.mode == mode &&
                held.intervals == acquisition.request.intervals;
       });
-  if (!is_held && !acquire_keys(std::move(acquisition))) {
+  if (!is_held && !acquire_keys(acquisition) &&
+      !(recall_cached_locks(acquisition.request) && acquire_keys(acquisition))) {
     throw LockError("55P03", "could not obtain lock on relation");
   }
   transaction_.refresh_after_grants();
@@ -808,6 +867,9 @@ bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   for (const LockHandle* handle : reference_locks_.list_handles()) {
     claim.released_numbers.push_back(handle->get_number());
   }
+  for (const LockHandle* handle : pending_inserts_.list_handles()) {
+    claim.released_numbers.push_back(handle->get_number());
+  }
   transfers_.add_to_claim(claim);
   attach_lock_claim(read_set, claim);
   return true;
@@ -833,6 +895,10 @@ void TransactionLocks::finish_commit() {
     handle->mark_released();
   }
   reference_locks_.release_locks_after(0);
+  for (LockHandle* handle : pending_inserts_.list_handles()) {
+    handle->mark_released();
+  }
+  pending_inserts_.release_locks_after(0);
   writer_exclusions_.clear();
   table_announcements_.clear();
   implicit_locks_.finish_commit();

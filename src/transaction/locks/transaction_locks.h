@@ -18,6 +18,7 @@
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
 #include "transaction/locks/lock_transfers.h"
+#include "transaction/locks/pending_inserts.h"
 #include "transaction/locks/reference_locks.h"
 #include "transaction/locks/reserved_locks.h"
 #include "transaction/locks/write_dependencies.h"
@@ -32,6 +33,8 @@ enum class WriteLockResult : std::uint8_t {
   granted,
   // The statement's update is pending. See LockTransfers.
   transferred,
+  // The statement's insert is pending. See PendingInserts.
+  submitted,
   // A written key, a parent or a search for children has changed. The statement must be retried.
   changed,
 };
@@ -169,7 +172,7 @@ class TransactionLocks {
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
     return std::max({held_locks_.get_position(), reference_locks_.get_position(),
-                     table_key_position_,
+                     pending_inserts_.get_position(), table_key_position_,
                      deferred_write_locks_ ? deferred_write_locks_->get_position() : 0});
   }
   void release_locks_after(std::uint64_t position);
@@ -197,6 +200,18 @@ class TransactionLocks {
   [[nodiscard]] LockTransfers& get_transfers() { return transfers_; }
   // Set while an UPDATE runs whose reply is only its row count, and which reads one row.
   const RerunFactory* point_update = nullptr;
+  [[nodiscard]] PendingInserts& get_pending_inserts() { return pending_inserts_; }
+  // Set while an INSERT runs that may become pending: it reads only its keys and parents, and no
+  // client has chosen a unique key of its rows so far.
+  bool is_generated_insert = false;
+  // Whether the last write of `key` is a put, and the snapshot lacks the key. Not certified.
+  [[nodiscard]] bool has_inserted_key(std::string_view key) const;
+  // Call before a statement other than such an INSERT. Waits for the parents of the pending
+  // inserts, and moves to a snapshot that follows their grants.
+  void resolve_pending_parents();
+  [[nodiscard]] bool has_pending_writes() const {
+    return transfers_.has_pending_updates() || !pending_inserts_.is_empty();
+  }
 
   // The rest is for this module.
   // Call before each run of an outermost statement.
@@ -236,7 +251,7 @@ class TransactionLocks {
   [[nodiscard]] bool has_explicit_locks() const;
   // Whether the transaction has locked a table or a row, or has announced that it writes a table.
   [[nodiscard]] bool has_table_or_row_locks() const {
-    return !table_announcements_.empty() || has_deferred_locks() ||
+    return !table_announcements_.empty() || has_deferred_locks() || !pending_inserts_.is_empty() ||
            std::ranges::any_of(held_locks_.get_locks(), [](const auto& entry) {
              return entry.second.request.kind != LockKind::advisory;
            });
@@ -288,6 +303,11 @@ class TransactionLocks {
   // Whether a speculative run may have depended on a pending update or on its predecessor.
   [[nodiscard]] bool needs_resolved_updates(const WriteDependencies::Statement& statement,
                                             StatementValidation validation) const;
+  // Returns false unless it has made `statement` a pending insert.
+  [[nodiscard]] bool try_submit_insert(const WriteDependencies::Statement& statement,
+                                       const LockAcquisition& acquisition);
+  // Returns whether the snapshot may lack the commit of an earlier holder of such a parent.
+  bool wait_for_pending_parents();
   // Empties `request`, which has only keys of tables.
   void announce_table_keys(LockRequest& request);
   // Acquires `request` together with the keys of its tables.
@@ -301,6 +321,8 @@ class TransactionLocks {
   [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);
   // Waits for the current holders only, and delays nobody. Throws 55P03 at `deadline`.
   void wait_for_holders(LockRequest request, std::optional<MonotonicTime> deadline);
+  // Call after a refusal of `request`. Returns false if a session holds a conflicting lock.
+  [[nodiscard]] bool recall_cached_locks(const LockRequest& request);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   [[nodiscard]] bool may_reuse_locks() const;
   void roll_back_locks(std::uint64_t position);
@@ -316,6 +338,7 @@ class TransactionLocks {
   ImplicitLocks implicit_locks_{transaction_, requester_};
   HeldLocks held_locks_;
   LockTransfers transfers_{transaction_, requester_, held_locks_};
+  PendingInserts pending_inserts_{transaction_, requester_, held_locks_};
   // Null until a statement reserves a lock.
   std::unique_ptr<ReservedLocks> reserved_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;

@@ -40,14 +40,22 @@ void take_current_snapshot(bool is_for_write, const std::exception_ptr& schema_e
   }
 }
 
-// Only a point write may run before the block's predecessors are stable. `statement` may be null.
-void resolve_pending_updates(SessionState& session, const CompiledStatement* statement) {
+// Only a point write may run before the block's predecessors are stable, and only an insertion
+// before the parents of its pending inserts are locked. `statement` may be null.
+void resolve_pending_writes(SessionState& session, const CompiledStatement* statement) {
   Transaction* attempt = session.transaction.find_attempt();
-  if (attempt != nullptr && attempt->get_locks().get_transfers().has_pending_updates() &&
-      !attempt->is_in_statement() &&
-      (statement == nullptr || classify_point_write(*statement) == PointWriteKind::none))
-      [[unlikely]] {
-    attempt->get_locks().get_transfers().resolve_updates();
+  if (attempt == nullptr || !attempt->get_locks().has_pending_writes() ||
+      attempt->is_in_statement()) [[likely]] {
+    return;
+  }
+  TransactionLocks& locks = attempt->get_locks();
+  const PointWriteKind kind =
+      statement != nullptr ? classify_point_write(*statement) : PointWriteKind::none;
+  if (kind == PointWriteKind::none) {
+    locks.get_transfers().resolve_updates();
+  }
+  if (kind != PointWriteKind::insertion) {
+    locks.resolve_pending_parents();
   }
 }
 
@@ -455,7 +463,7 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
 }
 
 void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
-  resolve_pending_updates(session, nullptr);
+  resolve_pending_writes(session, nullptr);
   session.transaction.open_attempt({.is_for_write = is_for_write});
   FrameRunner(session, is_for_write, nullptr).run_action(action);
 }
@@ -487,7 +495,7 @@ void run_portal_frame(SessionState& session, Portal& portal, bool is_opening,
                                                       !session.transaction.is_read_only())) &&
                             !portal.has_produced_rows();
   portal.has_failed = true;
-  resolve_pending_updates(session, &statement);
+  resolve_pending_writes(session, &statement);
   session.transaction.open_attempt(
       {.is_for_write = is_for_write,
        .has_view = portal.view && portal.view->is_valid(),

@@ -237,6 +237,10 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
     const RerunFactory rerun_factory = make_rerun;
     const ScopedAssignment point_update(
         locks.point_update, kind == PointWriteKind::silent_update ? &rerun_factory : nullptr);
+    // A late error would escape the savepoint of its statement.
+    const ScopedAssignment generated_insert(
+        locks.is_generated_insert, kind == PointWriteKind::insertion && context.is_in_block &&
+                                       session.savepoints.find_innermost() == nullptr);
     session.replay_log.record_query(portal, max_row_count, [&] {
       if (!portal.execution) {
         portal.execution.emplace(portal.statement->plan, portal.parameters, context);

@@ -1,0 +1,41 @@
+# Inserts that do not wait for their locks
+
+## The problem
+
+Each insert of a `READ COMMITTED` block waited a round trip for a key that nobody else wanted. Ten inserts took 23, 152 and 239 ms in central, east and west,
+against a limit of 12, 12 and 20. An order of `tpcc` made half of its round trips for such inserts, while it held its district.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Generated keys take no lock, and the commit validates them | [Built and reverted](two-runs.md#generated-keys-stay-locked). A collision was possible for the block's whole life, so each snapshot would have had to compare all its keys |
+| The same, and validate all keys at each snapshot | Quadratic in the number of inserts, and a client's explicit key still passes the block |
+| Request the locks, and do not wait | **Built.** Only the keys of the last round trip are unprotected, and one request covers keys, parents and tables |
+
+## The design
+
+The invariant: a pending insert's new keys are absent from the transaction's snapshot, and its parents are present. `follow_snapshot` checks that before every
+change of the snapshot. So no statement can see a rival's index entries beside the block's row, and the error names only a row that is really there.
+
+- **Nothing is exempt.** The decision belongs to one run of one statement, and a rollback removes its request. The earlier set of exempt keys had outlived its reasons.
+- **A pending lock is not in `HeldLocks`.** It moves there with the first snapshot that follows its grant, so no other code can rely on it too early.
+- **The commit needs no pending grant.** It is certified and held against the table like an optimistic one, with its parents as references. So it does not matter whether it overtakes the request in a failover.
+- **A query waits for the parents.** A holder of the parent may have counted its children and closed it, and the block must see that. Keys that nobody can know protect nothing, so they delay no statement.
+- **Whether a key is generated is only a prediction.** A wrong one moves an error to a later statement. It keeps a client's key usable as a mutex.
+
+### The table's lock
+
+Without a wait, a schema change would abort every block that starts within a round trip of it. So a node holds a `cached` lock on the table, and releases it when its copy of
+the lock table shows a waiter. A pending request passes waiters, and is submitted before that release, so the change finds it as a holder.
+
+| Option | Verdict |
+|---|---|
+| Request the blocks' own locks only at the recall | The node must track its open blocks, and commits race with that. Each insert sends a request anyway |
+| `NOWAIT` ends the cached locks | The blocks in flight would get 40001 from an `ALTER` that follows. It recalls them and asks again instead |
+| Keep the lock until it is recalled | Every commit would search a table that is never empty, and an idle node would delay schema changes. It lasts 10 s |
+
+## Checks
+
+`tests/model/pending_inserts.pml` has 277,054 states, and fails without each of five rules. It does not cover cached locks, on which no commit depends.
+`test_pending_inserts.py` runs each race on a node with a round trip of 300 ms. `quorate.force_retry = final_run` selects the general path.
