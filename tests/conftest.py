@@ -27,6 +27,8 @@ pytest_plugins = ["scheduling"]
 psycopg.waiting.wait = psycopg.waiting.wait_selector
 
 CLONE_NEWNET = 0x40000000
+# select() fails on a descriptor above 1,023, in whichever test opens it.
+MAX_LEAKED_DESCRIPTOR_COUNT = 200
 
 
 def pytest_itemcollected(item):
@@ -48,6 +50,16 @@ def pytest_runtest_makereport() -> Generator[None, Any, None]:
         if re.search(r"\broot\b|not installed|could not import|build-release", reason):
             report.outcome = "failed"
             report.longrepr = f"CI must run this test. {reason}"
+
+
+@pytest.fixture(autouse=True)
+def check_descriptor_leak() -> Iterator[None]:
+    initial_count = len(os.listdir("/proc/self/fd"))
+    yield
+    leaked_count = len(os.listdir("/proc/self/fd")) - initial_count
+    assert leaked_count <= MAX_LEAKED_DESCRIPTOR_COUNT, (
+        f"the test left {leaked_count} descriptors open"
+    )
 
 
 @pytest.fixture

@@ -50,28 +50,38 @@ def test_reconnecting_clients_fill_max_connections(start_cluster, client_count):
     node = cluster.nodes[2]
     cluster.set_network("--site", node["site"], "--round-trip-ms", "100")
     assert poll_until(lambda: set(cluster.get_states()) == {"synced"}, 30)
-    login_times_s, error_counts, writers = [], collections.Counter(), []
+    login_times_s, error_counts = [], collections.Counter()
     start_time = time.monotonic()
 
-    async def connect_with_retry():
+    async def connect_with_retry(writers):
         while True:
             reader, writer = await asyncio.open_connection(node["host"], node["port"])
+            writers.add(writer)
             try:
                 await log_in(reader, writer, cluster.password)
                 login_times_s.append(round(time.monotonic() - start_time, 1))
-                writers.append(writer)
                 return
             except (OSError, asyncio.IncompleteReadError) as error:
                 error_counts[str(error)[:12]] += 1
                 writer.close()
+                writers.remove(writer)
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def run_clients():
-        tasks = [asyncio.create_task(connect_with_retry()) for _ in range(client_count)]
-        for task in itertools.islice(
-            asyncio.as_completed(tasks, timeout=TIMEOUT_S), MAX_CONNECTION_COUNT
-        ):
-            await task
+        writers = set()
+        tasks = [asyncio.create_task(connect_with_retry(writers)) for _ in range(client_count)]
+        try:
+            for task in itertools.islice(
+                asyncio.as_completed(tasks, timeout=TIMEOUT_S), MAX_CONNECTION_COUNT
+            ):
+                await task
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+            # Otherwise their descriptors stay open until a garbage collection in a later test.
+            for writer in writers:
+                writer.transport.abort()
 
     with enter_network_namespace(cluster.get_pid(2)):
         run_with_raised_priority(run_clients())
