@@ -64,6 +64,8 @@ second. One run each, side by side on a busy machine, for 15 s after 50 s of war
 | Fixed share | 147 MB | 384 MiB | 1.07 |
 | With the loan, and up to 7/8 for blocks | 216 MB | 391 MiB | 1.03 |
 
+That wait, of 10 s at most, ends at a cancellation or `statement_timeout`.
+
 At first, eight requests for 120 MB each took a full node with a budget of 1,024 MiB to 1,049. Waiting requests counted as resident in each other's admission, and the
 caches' freed pages had not yet returned to the kernel. With both fixed, six runs peaked at 870 to 1,017 MiB, and seven of the earlier build at 929 to 1,012.
 

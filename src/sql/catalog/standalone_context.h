@@ -48,7 +48,7 @@ struct StandaloneContext {
     evaluation.check_memory = [this](std::size_t upcoming_size) {
       evaluation.check_interrupts();
       if (memory) {
-        memory->check_usage(upcoming_size);
+        memory->check_usage(upcoming_size, evaluation.check_interrupts);
       }
     };
   }

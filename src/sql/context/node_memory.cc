@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 namespace quorate::sql {
 namespace {
 
@@ -25,7 +27,8 @@ NodeMemory::NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_fr
       measure_free_memory_(std::move(measure_free_memory)),
       cache_loan_(std::move(cache_loan)) {}
 
-bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size) {
+bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size,
+                                   absl::FunctionRef<void()> check_interrupts) {
   const std::int64_t total = request_byte_count_ += byte_count;
   // The margin below the budget covers an eighth of the share, whatever the caches hold.
   const std::int64_t unmeasured_size =
@@ -36,6 +39,7 @@ bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcomin
   const MonotonicTime deadline = SystemClock().get_monotonic_time() + loan_timeout;
   bool is_admitted = false;
   cache_loan_->awaited_size += upcoming_size;
+  const absl::Cleanup end_wait = [&] { cache_loan_->awaited_size -= upcoming_size; };
   while (!is_admitted && cache_loan_->borrowed_size > 0 &&
          SystemClock().get_monotonic_time() < deadline) {
     // Otherwise the waiting requests would keep each other out.
@@ -44,9 +48,9 @@ bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcomin
     sleep_for(4 * measurement_lifetime);
     upcoming_byte_count_ += upcoming_size;
     request_byte_count_ += upcoming_size;
+    check_interrupts();
     is_admitted = has_room();
   }
-  cache_loan_->awaited_size -= upcoming_size;
   return is_admitted || request_byte_count_ <= request_share_ - cache_loan_->borrowed_size;
 }
 
@@ -71,7 +75,8 @@ void RequestMemory::set_upcoming_size(std::int64_t byte_count) {
   }
 }
 
-void RequestMemory::check_usage(std::size_t upcoming_size) {
+void RequestMemory::check_usage(std::size_t upcoming_size,
+                                absl::FunctionRef<void()> check_interrupts) {
   const auto upcoming = static_cast<std::int64_t>(upcoming_size);
   // Recursive routines can fill most of the stack. Its first pages belong to the pool of stacks.
   constexpr std::size_t pooled_stack_size = std::size_t{256} << 10U;
@@ -87,12 +92,15 @@ void RequestMemory::check_usage(std::size_t upcoming_size) {
   set_upcoming_size(upcoming / charge_step * charge_step);
   if (growth < 0) {
     node_memory_.remove_request_bytes(-growth);
-  } else if (growth > 0 && !node_memory_.add_request_bytes(growth, upcoming_size_)) {
-    set_upcoming_size(0);
-    throw SqlError(SqlState::out_of_memory, "out of memory")
-        .with_detail(fmt::format("The transaction needs {} bytes, which would exceed the node's "
-                                 "memory_budget.",
-                                 byte_count));
+  } else if (growth > 0) {
+    absl::Cleanup forget_upcoming_size = [this] { set_upcoming_size(0); };
+    if (!node_memory_.add_request_bytes(growth, upcoming_size_, check_interrupts)) {
+      throw SqlError(SqlState::out_of_memory, "out of memory")
+          .with_detail(fmt::format("The transaction needs {} bytes, which would exceed the node's "
+                                   "memory_budget.",
+                                   byte_count));
+    }
+    std::move(forget_upcoming_size).Cancel();
   }
 }
 

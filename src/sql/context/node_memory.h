@@ -7,6 +7,8 @@
 #include <memory>
 #include <mutex>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/cache_loan.h"
 #include "common/time.h"
 #include "runtime/fiber.h"
@@ -27,8 +29,9 @@ class NodeMemory {
   // Adds to the bytes that requests hold. Returns false if they now exceed their share, and the
   // process has no room either once all upcoming bytes are allocated. Waits while the caches have
   // borrowed that room. The caller has passed `upcoming_size` of these bytes to
-  // add_upcoming_bytes().
-  [[nodiscard]] bool add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size);
+  // add_upcoming_bytes(). The bytes stay added if `check_interrupts` throws to end the wait.
+  [[nodiscard]] bool add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size,
+                                       absl::FunctionRef<void()> check_interrupts);
   void remove_request_bytes(std::int64_t byte_count) { request_byte_count_ -= byte_count; }
   // `byte_count` is negative once they are allocated, or refused.
   void add_upcoming_bytes(std::int64_t byte_count) { upcoming_byte_count_ += byte_count; }
@@ -71,7 +74,8 @@ class RequestMemory {
   ~RequestMemory() { reset_usage(); }
 
   // Throws 53200 if the usage, with `upcoming_size` more, has grown and the node has no room.
-  void check_usage(std::size_t upcoming_size);
+  // Calls `check_interrupts` while it waits for memory.
+  void check_usage(std::size_t upcoming_size, absl::FunctionRef<void()> check_interrupts = [] {});
   // Call when the connection's fiber ends, because the next one counts from zero.
   void finish_fiber() {
     usage_offset_ = get_usage();

@@ -37,10 +37,10 @@ StatementMonitor::StatementMonitor(StatementEnvironment& environment)
         context.transaction != nullptr && context.requires_primary) {
       context.transaction->check_primary();
     }
-    memory_.check_usage(0);
+    memory_.check_usage(0, [this] { throw_if_interrupted(); });
   };
   environment.get_evaluation().check_memory = [this](std::size_t upcoming_size) {
-    memory_.check_usage(upcoming_size);
+    memory_.check_usage(upcoming_size, [this] { throw_if_interrupted(); });
   };
 }
 

@@ -169,7 +169,7 @@ void warn_outside_block(SessionState& session, std::string_view command_name) {
 void check_memory_for_settings_copy(SessionState& session) {
   const std::size_t size = estimate_settings_size(session.environment.get_settings());
   if (size > uncharged_settings_size) {
-    session.monitor.get_memory().check_usage(size);
+    session.environment.get_evaluation().check_memory(size);
   }
 }
 
