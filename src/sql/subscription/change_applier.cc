@@ -92,6 +92,10 @@ class ChangeApplier {
                 "tables again.");
       }
     }
+    // The source frees the slot of a paused worker only after this timeout.
+    source_.execute_command(
+        "SELECT pg_catalog.set_config(name, '10s', false) FROM pg_catalog.pg_settings "
+        "WHERE name = 'wal_sender_timeout' AND source = 'default' AND context = 'user'");
     std::string names;
     for (const std::string& name : subscription_.publication_names) {
       names += (names.empty() ? "" : ",") + quote_token(name, '"');

@@ -6,7 +6,9 @@ import functools
 import itertools
 import random
 import shutil
+import signal
 import threading
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -434,6 +436,36 @@ def test_failovers_during_the_copy_and_the_stream(cluster, postgres, create_data
         wait_for_progress(connection)
     with connection:
         wait_for_rows(connection, CHECKSUM, get_rows(source, CHECKSUM))
+
+
+def has_subscription_thread(node):
+    paths = Path(f"/proc/{node.process.pid}/task").glob("*/comm")
+    return any(path.read_text() == "feed-status\n" for path in paths)
+
+
+def test_subscription_continues_while_its_node_is_paused(cluster, postgres, create_database):
+    source = create_database(postgres)
+    target = create_database(cluster.nodes[0].get_connection_string())
+    for connection in (source, target):
+        connection.execute("CREATE TABLE items (id int)")
+    source.execute("CREATE PUBLICATION feed FOR TABLE items")
+    subscribe_target(target, source, "WITH (copy_data = false)")
+    source.execute("INSERT INTO items VALUES (1)")
+    wait_for_rows(target, "TABLE items", [(1,)])
+    [worker_node] = (node for node in cluster.nodes if has_subscription_thread(node))
+    other_node = next(node for node in cluster.nodes if node is not worker_node)
+
+    worker_node.send_signal(signal.SIGSTOP)
+    source.execute("INSERT INTO items VALUES (2)")
+
+    with other_node.open_connection(dbname=target.info.dbname) as connection:
+        # The source's default wal_sender_timeout is 60 s.
+        wait_until(
+            lambda: get_rows(connection, "SELECT count(*) FROM items") == [(2,)],
+            "another node continues the subscription",
+            timeout=50,
+        )
+    worker_node.send_signal(signal.SIGCONT)
 
 
 @pytest.mark.parametrize("command", ["recover", "restore"])
