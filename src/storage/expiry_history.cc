@@ -12,6 +12,10 @@ constexpr std::size_t change_key_suffix_size = 24;
 // That keeps the group together, and the start time known to a millisecond.
 constexpr std::int64_t rounding_divisor = 1000;
 constexpr Duration max_rounding = std::chrono::seconds(10);
+// Rounding leaves this much of max_rounding for the error of recover_start_time().
+constexpr Duration start_time_tolerance = std::chrono::milliseconds(50);
+// Follows an encoded TtlChange that has limits_rounding. No expiry time has this value.
+constexpr WallTime limited_rounding_marker = WallTime::max();
 
 std::int64_t get_granularity(Duration ttl) {
   return std::clamp<Duration>(ttl / 50, Duration(1), max_rounding).count();
@@ -43,15 +47,22 @@ WallTime compute_stored_deadline(WallTime start_time, Duration ttl) {
   if (deadline == no_expiry) {
     return no_expiry;
   }
-  // Such a row follows the previous group, too late for recover_start_time() to subtract anything.
   const WallTime exact = std::max(start_time + ttl, WallTime{});
-  return deadline - exact > max_rounding ? exact + max_rounding / rounding_divisor : deadline;
+  if (deadline - exact <= max_rounding - start_time_tolerance) {
+    return deadline;
+  }
+  // Such a row follows the previous group, too late for recover_start_time() to subtract anything.
+  const WallTime group_start = exact - exact.time_since_epoch() % Duration(get_granularity(ttl));
+  return std::max(exact, group_start + max_rounding / rounding_divisor);
 }
 
 WallTime TtlChange::convert_deadline(WallTime deadline) const {
-  return common_deadline || deadline == no_expiry
-             ? common_deadline.value_or(no_expiry)
-             : compute_deadline(recover_start_time(deadline, old_ttl), new_ttl);
+  if (common_deadline || deadline == no_expiry) {
+    return common_deadline.value_or(no_expiry);
+  }
+  const WallTime start_time = recover_start_time(deadline, old_ttl);
+  return limits_rounding ? compute_stored_deadline(start_time, new_ttl)
+                         : compute_deadline(start_time, new_ttl);
 }
 
 std::string make_ttl_change_prefix(std::string_view row_prefix) {
@@ -66,8 +77,10 @@ std::string make_ttl_change_key(std::string_view row_prefix, SequenceNumber snap
 }
 
 std::string encode_ttl_change(const TtlChange& change, bool is_continuation) {
-  // ExpiryHistory::load() takes the first time after the change, and ignores the appended one.
-  return is_continuation ? encode(change, WallTime::min()) : encode(change);
+  const std::string value =
+      change.limits_rounding ? encode(change, limited_rounding_marker) : encode(change);
+  // ExpiryHistory::load() takes the first time after that, and ignores the appended one.
+  return is_continuation ? value + encode(WallTime::min()) : value;
 }
 
 void ExpiryTimeRecorder::append_expiry_time(Mutation& mutation, WallTime expiry_clock) {
@@ -96,7 +109,12 @@ absl::StatusOr<std::shared_ptr<const ExpiryHistory>> ExpiryHistory::load(const S
         throw DecodeError(fmt::format("a key has only {} bytes", row->key.size()));
       }
       CommittedChange committed{.sequence_number = row->version.sequence_number};
-      Decoder(row->value)(committed.change, committed.expiry_time);
+      Decoder decoder(row->value);
+      decoder(committed.change, committed.expiry_time);
+      if (committed.expiry_time == limited_rounding_marker) {
+        committed.change.limits_rounding = true;
+        decoder(committed.expiry_time);
+      }
       std::string_view row_prefix = row->key.substr(change_key_prefix.size());
       row_prefix = row_prefix.substr(0, row_prefix.size() - change_key_suffix_size);
       history->changes_[std::string(row_prefix)].push_back(committed);

@@ -28,7 +28,7 @@ inline constexpr std::size_t max_ttl_prefix_size = 12;
 // aborts the transactions that read it, so rows expire in groups. See journal/starvation.md.
 // Every release must compute the same result, because each node applies it for a TtlChange.
 [[nodiscard]] WallTime compute_deadline(WallTime start_time, Duration ttl);
-// The same for a deadline that a commit stores, but rounded up by 10 seconds at most.
+// The same for a deadline that a commit stores, but rounded up by 9.95 seconds at most.
 [[nodiscard]] WallTime compute_stored_deadline(WallTime start_time, Duration ttl);
 
 // Maps the deadline of a row that has not expired to its new one.
@@ -39,6 +39,8 @@ struct TtlChange {
   Duration new_ttl{};
   // Not stored. The commit must precede the new deadline of each row that its transaction wrote.
   bool requires_live_writes = false;
+  // Whether it rounds as compute_stored_deadline() does. Needs cluster version 6.
+  bool limits_rounding = false;
 
   [[nodiscard]] WallTime convert_deadline(WallTime deadline) const;
   void serialize(auto& archive) { archive(common_deadline, old_ttl, new_ttl); }

@@ -327,6 +327,7 @@ const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Rel
 }
 
 void CatalogEditor::change_ttl(const Relation& table, TtlChange change) {
+  change.limits_rounding = context_.transaction->get_cluster_version() >= ClusterVersion::v6;
   for (const StorageId storage_id : list_storage_ids(table)) {
     context_.transaction->get_deadlines().change_ttl(make_storage_prefix(storage_id), change);
     // The rows come first. A new index also has entries for those of other transactions.

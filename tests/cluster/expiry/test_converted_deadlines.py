@@ -41,7 +41,6 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-@pytest.mark.known_bug("a converted deadline is rounded up by as much as 10.02 s")
 @pytest.mark.parametrize("initial_ttl_s", [2 * TTL_S, TTL_S], ids=["changed_ttl", "control"])
 def test_row_expires_within_10_seconds_of_its_deadline(start_cluster, tmp_path, initial_ttl_s):
     cluster = start_cluster(node_count=1)

@@ -41,6 +41,21 @@ TEST(ExpiryHistoryTest, StoredDeadlineIsRoundedUpByAtMostTenSeconds) {
   }
 }
 
+TEST(ExpiryHistoryTest, ConvertedDeadlineIsRoundedUpByAtMostTenSeconds) {
+  const std::array<Duration, 5> ttls = {24h, 1000s, 499'750ms, 8760h + 7s, 503s};
+  for (WallTime start_time(1'000'000s); start_time < WallTime(1'000'020s); start_time += 333us) {
+    WallTime deadline = compute_stored_deadline(start_time, ttls[0]);
+    for (std::size_t index = 1; index < 4 * ttls.size(); ++index) {
+      const TtlChange change{.old_ttl = ttls[(index - 1) % ttls.size()],
+                             .new_ttl = ttls[index % ttls.size()],
+                             .limits_rounding = true};
+      deadline = change.convert_deadline(deadline);
+      ASSERT_GE(deadline, start_time + change.new_ttl);
+      ASSERT_LE(deadline, start_time + change.new_ttl + 10s);
+    }
+  }
+}
+
 TEST(ExpiryHistoryTest, DeadlineWithoutRecordedRoundingIsNeverConvertedTooEarly) {
   const WallTime start_time(1'000'003s);
   const WallTime rounded_deadline(1'000'010s + 24h);
