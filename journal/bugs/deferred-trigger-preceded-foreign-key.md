@@ -1,4 +1,4 @@
-# A deferred trigger ran before its row's foreign key check (open)
+# A deferred trigger ran before its row's foreign key check
 
 **Found by.** A generator that compares routines and triggers with PostgreSQL, in 2 of 1,879 programs. One was reduced.
 
@@ -15,4 +15,8 @@
 
 That is too much for an error in place of a commit whose rows satisfy the key. Queueing only in statements that defer a trigger misses one that a later statement defers. The queue of deferred checks would first have to move to temporary files.
 
-**Test.** `tests/cluster/routines/test_deferred_event_order.py`, an expected failure.
+**Fix.** Nothing more is queued. A check that held can fail only if its parent is removed later, and that removal does queue a check. The write buffer knows when each child was last written, and a deferred trigger now records the position of its event. So before a trigger fires, each pending removal checks the children that were written since the previous trigger's event. PostgreSQL likewise checks only a row's last version, and none for a first update that keeps the reference. `SET CONSTRAINTS` records since when a constraint is deferred, because earlier writes were checked at once.
+
+**Cost.** One more search of the children for each deferred removal, only in a transaction with a deferred trigger. An update that moves a child's primary key counts as an insert, as it already did for other checks.
+
+**Test.** `tests/cluster/routines/test_deferred_event_order.py`, which compares 1,200 generated transactions with PostgreSQL.

@@ -364,6 +364,12 @@ bool Transaction::has_written_key(std::string_view key) const {
   return state_->writes.find(key, state_->writes.get_position()) != nullptr;
 }
 
+std::optional<WritePosition> Transaction::find_write_position(std::string_view key,
+                                                              WritePosition end) const {
+  const BufferedWrite* write = state_->writes.find(key, end);
+  return write != nullptr ? std::optional(WritePosition{write->position}) : std::nullopt;
+}
+
 bool Transaction::has_removed_key(std::string_view key) const {
   if (is_direct()) {
     const Mutation* write = state_.direct->find_write(key);

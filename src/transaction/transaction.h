@@ -178,6 +178,9 @@ class Transaction {
   [[nodiscard]] bool is_written_by_current_statement(
       std::string_view key, std::optional<WritePosition> end = std::nullopt) const;
   [[nodiscard]] bool has_written_key(std::string_view key) const;
+  // The position directly before the last write of `key` that precedes `end`. Not in direct mode.
+  [[nodiscard]] std::optional<WritePosition> find_write_position(std::string_view key,
+                                                                 WritePosition end) const;
   // Whether its last write of `key` is a removal. Cheap until it has removed any key.
   [[nodiscard]] bool has_removed_key(std::string_view key) const;
 

@@ -1,5 +1,7 @@
 #include "sql/catalog/schema_session.h"
 
+#include <queue>
+
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
@@ -48,6 +50,49 @@ void charge_memory(QueryMemoryPool* pool, std::ptrdiff_t size_change) {
         .with_detail("The transaction has returned too many values of ctid.");
   }
 }
+
+// Calls DeferredCheck::check_written_children before the triggers of one run of `checks`.
+class ChildCheckQueue {
+ public:
+  explicit ChildCheckQueue(const std::vector<DeferredCheck>& checks) : checks_(checks) {}
+
+  // For the children that were written between the previous trigger's event and this one's.
+  void check_children_before(std::size_t trigger_index,
+                             absl::FunctionRef<bool(const DeferredCheck&)> is_selected,
+                             StatementContext& context) {
+    for (next_index_ = std::max(next_index_, trigger_index); next_index_ < checks_.size();
+         ++next_index_) {
+      if (const DeferredCheck& check = checks_[next_index_];
+          check.check_written_children && is_selected(check)) {
+        removals_.emplace(start_.write_count, next_index_);
+      }
+    }
+    const WritePosition end = checks_[trigger_index].event_position;
+    if (end.write_count <= start_.write_count) {
+      return;
+    }
+    while (!removals_.empty() && removals_.top().first < end.write_count) {
+      const std::size_t index = removals_.top().second;
+      removals_.pop();
+      const DeferredCheck& check = checks_[index];
+      if (const auto next_position = check.is_pending()
+                                         ? check.check_written_children(start_, end, context)
+                                         : std::nullopt) {
+        removals_.emplace(next_position->write_count, index);
+      }
+    }
+    start_ = end;
+  }
+
+ private:
+  // The position of the first child that may lack its parent, and an index into checks_.
+  using Removal = std::pair<std::uint32_t, std::size_t>;
+
+  const std::vector<DeferredCheck>& checks_;
+  std::size_t next_index_ = 0;
+  WritePosition start_;
+  std::priority_queue<Removal, std::vector<Removal>, std::greater<>> removals_;
+};
 
 }  // namespace
 
@@ -120,6 +165,20 @@ void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog,
   context_.catalog = replaced_catalogs_.emplace_back(std::move(certified_catalog)).get();
 }
 
+void ConstraintTiming::set_all_deferred(bool is_deferred, WritePosition position) {
+  initially_deferred_mode_.set_deferred(is_deferred, position);
+  initially_immediate_mode_.set_deferred(is_deferred, position);
+  for (auto& [oid, mode] : named_modes_) {
+    mode.set_deferred(is_deferred, position);
+  }
+}
+
+void ConstraintTiming::set_deferred(const Constraint& constraint, bool is_deferred,
+                                    WritePosition position) {
+  named_modes_.try_emplace(constraint.oid, get_mode(constraint))
+      .first->second.set_deferred(is_deferred, position);
+}
+
 void SchemaSession::defer_check(DeferredCheck check) {
   check.write_position = context_.transaction->get_write_position();
   deferred_checks_.push_back(std::move(check));
@@ -166,6 +225,7 @@ void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredChe
       check.selection_depth = check.selection_depth == depth ? 0 : check.selection_depth;
     }
   };
+  ChildCheckQueue child_checks(deferred_checks_);
   // A trigger may append checks, which form the next round. As in PostgreSQL, its SET CONSTRAINTS
   // does not run those of the current round.
   for (std::size_t index = 0, round_end = 0; index < deferred_checks_.size(); ++index) {
@@ -184,6 +244,7 @@ void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredChe
       check.run_check(context_);
       continue;
     }
+    child_checks.check_children_before(index, is_selected, context_);
     check.firing_number = ++savepoint_state.fired_trigger_count;
     const auto fire_trigger = check.run_check;
     fire_trigger(context_);
@@ -269,8 +330,7 @@ void SchemaSession::finish_rollback() {
   sequence_reset_counts.clear();
   has_put_type_or_role = false;
   savepoint_state.type_change_count = 0;
-  savepoint_state.constraint_timing.defers_all.reset();
-  savepoint_state.constraint_timing.defers_named.clear();
+  savepoint_state.constraint_timing = {};
   first_freed_oid = std::exchange(first_uncommitted_oid_, {});
   if (first_freed_oid) {
     forget_uncommitted_enums(nullptr);

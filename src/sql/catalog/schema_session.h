@@ -21,17 +21,43 @@
 namespace quorate::sql {
 
 // What SET CONSTRAINTS has changed in a transaction.
-struct ConstraintTiming {
-  std::optional<bool> defers_all;
-  // By constraint OID. Takes precedence.
-  std::map<Oid, bool> defers_named;
+class ConstraintTiming {
+ public:
+  // `position` is the transaction's current one.
+  void set_all_deferred(bool is_deferred, WritePosition position);
+  void set_deferred(const Constraint& constraint, bool is_deferred, WritePosition position);
 
   // `constraint` is a Constraint or a Trigger.
   [[nodiscard]] bool is_deferred(const auto& constraint) const {
-    const auto found = defers_named.find(constraint.oid);
-    return found != defers_named.end() ? found->second
-                                       : defers_all.value_or(constraint.is_initially_deferred);
+    return get_mode(constraint).is_deferred;
   }
+  // Where it last became deferred. The earlier writes have been checked.
+  [[nodiscard]] WritePosition get_deferral_start(const Constraint& constraint) const {
+    return get_mode(constraint).deferral_start;
+  }
+
+ private:
+  struct Mode {
+    bool is_deferred = false;
+    WritePosition deferral_start;
+
+    void set_deferred(bool defers, WritePosition position) {
+      deferral_start = defers && !is_deferred ? position : deferral_start;
+      is_deferred = defers;
+    }
+  };
+
+  [[nodiscard]] const Mode& get_mode(const auto& constraint) const {
+    const auto found = named_modes_.find(constraint.oid);
+    return found != named_modes_.end()        ? found->second
+           : constraint.is_initially_deferred ? initially_deferred_mode_
+                                              : initially_immediate_mode_;
+  }
+
+  Mode initially_deferred_mode_{.is_deferred = true};
+  Mode initially_immediate_mode_;
+  // By constraint OID. Takes precedence.
+  std::map<Oid, Mode> named_modes_;
 };
 
 // What a savepoint copies from a SchemaSession, and a rollback to it assigns again.
@@ -54,6 +80,14 @@ struct DeferredCheck {
   // Where it passed before a schema change, after which its keys may no longer fit the table.
   std::optional<WritePosition> completion_position;
   bool is_trigger = false;
+  // For a trigger: the references of the rows that were written before this are checked before it.
+  WritePosition event_position;
+  // For the removal of a parent. A reference that held at its statement has queued no check, so
+  // this checks the children whose last write is in [start, end). Returns the position of the next
+  // child that has no parent now, if any.
+  std::function<std::optional<WritePosition>(WritePosition start, WritePosition end,
+                                             StatementContext&)>
+      check_written_children;
   // SavepointState::fired_trigger_count as of the trigger's firing, or zero before that.
   std::uint64_t firing_number = 0;
   // The nesting depth of the call of run_selected_checks() that has selected it, or zero.

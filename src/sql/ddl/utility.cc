@@ -106,8 +106,10 @@ void append_partition_copies(const Catalog& catalog, const Relation& table, auto
     for (const auto& copy : member->*elements) {
       if (oids.contains(copy.parent_oid)) {
         oids.insert(copy.oid);
-        constraints.push_back(
-            {.oid = copy.oid, .name = copy.name, .is_deferrable = copy.is_deferrable});
+        constraints.push_back({.oid = copy.oid,
+                               .name = copy.name,
+                               .is_deferrable = copy.is_deferrable,
+                               .is_initially_deferred = copy.is_initially_deferred});
       }
     }
   }
@@ -158,8 +160,9 @@ void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
   SchemaSession& session = SchemaSession::from_context(context);
   const bool is_deferred = statement.deferred != 0;
   ConstraintTiming& timing = session.savepoint_state.constraint_timing;
+  const WritePosition position = context.transaction->get_write_position();
   if (statement.n_constraints == 0) {
-    timing = {.defers_all = is_deferred};
+    timing.set_all_deferred(is_deferred, position);
   }
   std::set<Oid> named_oids;
   for (const Node* node : QUORATE_NODES(statement, constraints)) {
@@ -168,7 +171,7 @@ void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
         throw_sql_error(SqlState::wrong_object_type, "constraint \"{}\" is not deferrable",
                         constraint.name);
       }
-      timing.defers_named[constraint.oid] = is_deferred;
+      timing.set_deferred(constraint, is_deferred, position);
       named_oids.insert(constraint.oid);
     }
   }

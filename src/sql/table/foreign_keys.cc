@@ -20,6 +20,7 @@
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
 #include "transaction/locks/transaction_locks.h"
+#include "transaction/snapshot_reads.h"
 
 namespace quorate::sql {
 namespace {
@@ -362,25 +363,90 @@ void check_event(const ForeignKeyEvent& event, StatementContext& context) {
   }
 }
 
+// Whether the transaction's write at `position` of the row at `row_key`, which is now `row`, calls
+// for a check. In PostgreSQL, all do but a first update that keeps the reference.
+bool requires_check(const ForeignKey& foreign_key, std::string_view row_key, const Row& row,
+                    WritePosition position, const Transaction& transaction) {
+  const std::shared_ptr<const Snapshot> snapshot = transaction.share_snapshot();
+  std::string value;
+  if (transaction.find_write_position(row_key, position) ||
+      !read_row(*snapshot, row_key, &value).is_present()) {
+    return true;
+  }
+  const auto read_value = [&](std::string_view key, std::string& buffer) -> std::string_view {
+    read_row(*snapshot, key, &buffer);
+    return buffer;
+  };
+  const std::vector<ColumnIndex>& columns = foreign_key.constraint->columns;
+  Row committed_row(row.size());
+  RowDecoder(*foreign_key.child, columns)
+      .decode_row(row_key, value, committed_row, ValueSource(read_value));
+  return !are_columns_equal(committed_row, row, columns);
+}
+
+// See DeferredCheck::check_written_children. `key` is that of the removed parent.
+std::optional<WritePosition> check_written_children(const ForeignKey& foreign_key, const Row& key,
+                                                    WritePosition start, WritePosition end,
+                                                    StatementContext& context) {
+  Transaction& transaction = *context.transaction;
+  const ConstraintTiming& timing =
+      SchemaSession::from_context(context).savepoint_state.constraint_timing;
+  start.write_count =
+      std::max(start.write_count, timing.get_deferral_start(*foreign_key.constraint).write_count);
+  // Another removal would queue another check.
+  if (contains_parent(
+          foreign_key, [&](std::size_t index) { return key[index]; }, transaction,
+          ReadIntent::existence)) {
+    return std::nullopt;
+  }
+  std::optional<WritePosition> next_position;
+  ChildFinder(foreign_key, context).visit_children(key, context, [&](const Row& row) {
+    std::string row_key;
+    encode_row_key(row_key, *foreign_key.child, row);
+    const auto position =
+        transaction.find_write_position(row_key, transaction.get_write_position());
+    if (position && position->write_count >= start.write_count &&
+        requires_check(foreign_key, row_key, row, *position, transaction)) {
+      if (position->write_count < end.write_count) {
+        throw_missing_parent(foreign_key, row, context);
+      }
+      next_position = {
+          std::min(next_position.value_or(*position).write_count, position->write_count)};
+    }
+    return true;
+  });
+  return next_position;
+}
+
 // The schema may change before the commit, so the check resolves the constraint again.
 void defer_check(ForeignKeyEvent event, SchemaSession& session) {
   const Oid child_oid = event.foreign_key->child->oid;
   const Oid constraint_oid = event.foreign_key->constraint->oid;
-  const Oid written_oid =
-      event.kind == EventKind::missing_parent ? child_oid : event.foreign_key->parent->oid;
-  auto run_check = [=, event = std::move(event)](StatementContext& context) mutable {
+  const auto resolve_foreign_key = [=](StatementContext& context) -> std::optional<ForeignKey> {
     context.check_interrupts();
     const Relation* child = context.catalog->find_relation(child_oid);
     const Constraint* constraint =
         child != nullptr ? child->find_constraint(constraint_oid) : nullptr;
-    if (constraint == nullptr) {
-      return;
-    }
-    const ForeignKey foreign_key(*context.catalog, *child, *constraint);
-    event.foreign_key = &foreign_key;
-    check_event(event, context);
+    return constraint != nullptr ? std::optional(ForeignKey(*context.catalog, *child, *constraint))
+                                 : std::nullopt;
   };
-  session.defer_check({constraint_oid, written_oid, std::move(run_check)});
+  DeferredCheck check{.constraint_oid = constraint_oid, .table_oid = child_oid};
+  if (event.kind != EventKind::missing_parent) {
+    check.table_oid = event.foreign_key->parent->oid;
+    check.check_written_children = [=, key = event.key](WritePosition start, WritePosition end,
+                                                        StatementContext& context) {
+      const std::optional<ForeignKey> foreign_key = resolve_foreign_key(context);
+      return foreign_key ? check_written_children(*foreign_key, key, start, end, context)
+                         : std::nullopt;
+    };
+  }
+  check.run_check = [=, event = std::move(event)](StatementContext& context) mutable {
+    if (const std::optional<ForeignKey> foreign_key = resolve_foreign_key(context)) {
+      event.foreign_key = &*foreign_key;
+      check_event(event, context);
+    }
+  };
+  session.defer_check(std::move(check));
 }
 
 // Passes the deferred ones of `events` to the transaction, and returns the others. No trigger runs

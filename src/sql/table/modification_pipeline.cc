@@ -357,7 +357,7 @@ void ModificationPipeline::record_change(std::span<const Value> old_row, std::sp
   StatementTriggers::QueuedEventCounts trigger_counts;
   if (plan_.triggers != nullptr) [[unlikely]] {
     trigger_counts = statement_.get_triggers(context_).record_change(
-        {*plan_.table, updated_columns_, old_row, new_row});
+        {*plan_.table, updated_columns_, old_row, new_row, writer_.get_row_key()});
     statement_.queue_trigger_events(trigger_counts.before_foreign_keys, context_);
   }
   // As in PostgreSQL, where triggers enforce them.

@@ -6,6 +6,7 @@
 #include "sql/catalog/routine_runner.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/stored_definition.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -27,7 +28,7 @@ Value make_record(const TriggerPlan& plan, std::span<const Value> row) {
 
 // The trigger may be dropped before the commit, so it is resolved again.
 void defer_trigger(Oid table_oid, Oid trigger_oid, TriggerEvent event, const Value& old_row,
-                   const Value& new_row, SchemaSession& session) {
+                   const Value& new_row, WritePosition position, SchemaSession& session) {
   const auto fire_trigger = [=, &session](StatementContext& context) {
     const Relation* table = context.catalog->find_relation(table_oid);
     const std::shared_ptr<const Catalog> owner = context.catalog->make_shared_copy();
@@ -40,7 +41,8 @@ void defer_trigger(Oid table_oid, Oid trigger_oid, TriggerEvent event, const Val
   session.defer_check({.constraint_oid = trigger_oid,
                        .table_oid = table_oid,
                        .run_check = fire_trigger,
-                       .is_trigger = true});
+                       .is_trigger = true,
+                       .event_position = position});
 }
 
 }  // namespace
@@ -196,12 +198,21 @@ StatementTriggers::QueuedEventCounts StatementTriggers::record_change(const Chan
   for (std::int64_t index = 0; index < std::ssize(plan.triggers); ++index) {
     if (is_selected(plan.triggers[index], operation, TriggerTiming::after, change)) {
       queue_event(operation, index);
-      has_deferrable_events_ |= plan.triggers[index].trigger->is_deferrable;
       queue_.append_value(make_record(plan, change.old_row), context_);
       queue_.append_value(make_record(plan, change.new_row), context_);
-      ++(plan.triggers[index].trigger->name < foreign_key_trigger_prefix
-             ? counts.before_foreign_keys
-             : counts.after_foreign_keys);
+      const Trigger& trigger = *plan.triggers[index].trigger;
+      const bool precedes_foreign_keys = trigger.name < foreign_key_trigger_prefix;
+      ++(precedes_foreign_keys ? counts.before_foreign_keys : counts.after_foreign_keys);
+      if (trigger.is_deferrable) {
+        has_deferrable_events_ = true;
+        const Transaction& transaction = *context_.transaction;
+        WritePosition position = transaction.get_write_position();
+        if (precedes_foreign_keys && !change.new_row.empty()) {
+          position =
+              transaction.find_write_position(change.new_row_key, position).value_or(position);
+        }
+        queue_.append_value(Value::from_integer(position.write_count), context_);
+      }
     }
   }
   return counts;
@@ -235,25 +246,28 @@ StatementTriggers::QueuedEvent StatementTriggers::read_event(std::size_t& positi
     event.trigger = event.operation->plan->triggers[index].trigger;
     event.old_row = read_next();
     event.new_row = read_next();
+    if (event.trigger->is_deferrable) {
+      event.position = {static_cast<std::uint32_t>(read_next().get_integer())};
+    }
   }
   return event;
 }
 
 bool StatementTriggers::try_defer_queued_trigger() {
   deferral_position_ = std::max(deferral_position_, queue_position_);
-  const auto [operation, trigger, old_row, new_row] = read_event(deferral_position_);
+  const auto [operation, trigger, old_row, new_row, position] = read_event(deferral_position_);
   SchemaSession& session = SchemaSession::from_context(context_);
   if (trigger == nullptr || !trigger->is_deferrable ||
       !session.savepoint_state.constraint_timing.is_deferred(*trigger)) {
     return false;
   }
   defer_trigger(operation->plan->relation->oid, trigger->oid, operation->event, old_row, new_row,
-                session);
+                position, session);
   return true;
 }
 
 void StatementTriggers::fire_queued_trigger(bool is_deferred) {
-  auto [iterator, row_trigger, old_row, new_row] = read_event(queue_position_);
+  auto [iterator, row_trigger, old_row, new_row, position] = read_event(queue_position_);
   Operation& operation = *iterator;
   if (row_trigger != nullptr) {
     if (!is_deferred) {

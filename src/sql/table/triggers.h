@@ -9,6 +9,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/context/value_log.h"
 #include "sql/expression/stored_expression.h"
+#include "transaction/options.h"
 
 namespace quorate::sql {
 
@@ -75,6 +76,8 @@ class StatementTriggers {
     std::span<const ColumnIndex> updated_columns;
     std::span<const Value> old_row;
     std::span<Value> new_row;
+    // Of `new_row`, for record_change().
+    std::string_view new_row_key;
   };
 
   explicit StatementTriggers(StatementContext& context) : context_(context) {}
@@ -108,6 +111,8 @@ class StatementTriggers {
     const Trigger* trigger = nullptr;
     Value old_row;
     Value new_row;
+    // Only for a deferrable trigger. See DeferredCheck::event_position.
+    WritePosition position;
   };
 
   // Advances `position` to the next event.
@@ -125,7 +130,7 @@ class StatementTriggers {
   std::list<Operation> operations_;
   std::int64_t next_operation_id_ = 0;
   // For each event: the identifier of its operation, and either -1 for the statement triggers, or
-  // the index of a row trigger and both rows.
+  // the index of a row trigger, both rows and, if it is deferrable, QueuedEvent::position.
   ValueLog queue_;
   std::size_t queue_position_ = 0;
   std::size_t deferral_position_ = 0;

@@ -132,7 +132,7 @@ std::optional<std::string> StatementReplayer::execute_commands(
       statement.volatile_calls = batch->get_volatile_calls();
     }
     if (statement.text == immediate_constraints_text) {
-      environment->get_schema().savepoint_state.constraint_timing = {.defers_all = false};
+      environment->get_schema().savepoint_state.constraint_timing.set_all_deferred(false, {});
       continue;
     }
     if (!statement.settings.empty()) {
