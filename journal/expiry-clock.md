@@ -78,6 +78,27 @@ A model found two more ways to lose rows.
 
 It also showed that one writer's fast clock lengthens its rows' lives, as in earlier releases. That is documented, and no fix was tried.
 
+## Rows that are written while the clocks are behind
+
+A writer that had restarted, or caught up, saw the expiry clock stop too late. Heartbeats now carry that clock plus the time for which it
+has stood still, and a node that sees it stopped keeps the highest value, so a rolling restart loses nothing. A median was rejected: two
+restarted nodes of three would outvote the one that knows, and too high a value only lengthens lives.
+
+Three cases remain. In each, two executions give every node the same disk, clocks and messages, and need different deadlines. D is the
+clocks' error, and a row is written at the point "write".
+
+| Case | The row must stay until D after the clocks show its deadline | It must be gone when they show it |
+|---|---|---|
+| Full restart | All nodes are down for D, and their clocks are set back by D meanwhile; write; the clocks are corrected | The restart takes no time, and the clocks are right; write; they go D ahead |
+| Expiry had lagged | An outage of D leaves a lag; the clocks go D back; write; they are corrected | A restart with clocks that are D ahead; they are corrected; write; they go D ahead again |
+| The clocks reached the expiry clock again | They go D back, and stay there for longer than D; write; they are corrected | They had been D ahead since `init`, and are corrected; write; they go D ahead again |
+
+The last step can come at any time after the write, or never, so the write must give the deadline of the right column. After that step the expiry clock must
+catch up in the left column, or every later row outlives its `ttl` by D for ever. Catching up at 1.1 times the rate costs such a row an eleventh of its life at most, unless a restart or an operator skips ahead.
+A second clock for rows without a `ttl_column`, which never catches up, would avoid even that, but would not count outages. It was not built.
+
+The failing test restarts after the clocks went back. A record on disk could pass it, but not the first row of the table.
+
 ## Costs
 
 - After an outage of a day, expiry needs ten days to catch up, unless an operator skips ahead. The same

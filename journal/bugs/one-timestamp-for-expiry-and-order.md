@@ -1,6 +1,6 @@
 # Two clock faults that the log's single timestamp cannot survive
 
-**Found by.** Independent testing of row expiry and clocks (a model). The first is open. [The expiry clock](../expiry-clock.md) has fixed the second.
+**Found by.** Independent testing of row expiry and clocks (a model). A wait of the followers has fixed the first, and [the expiry clock](../expiry-clock.md) the second.
 
 An entry has one timestamp. It must not be late, or `restore --time` includes later commits. It must not be early, or rows expire before their time. And it must not decrease.
 
@@ -12,7 +12,13 @@ Waiting for a round trip after each gap does not end that. A jump can be as shor
 
 **An attempt, undone.** The timestamp was limited to the highest time that a peer had reported, without extrapolation. The test below then passed. But with correct clocks on slow links, timestamps were 119 ms late, so rows outlive their `ttl` by as much on every such cluster. Two tests of `restore --time` got a refusal instead of a restore. A separate record of the estimate would repair those, but not the late expiry.
 
-**Test.** `test_short_jump_of_the_sequencer_expires_no_row_early` measured a row that expired 0.38 s early.
+**The fix.** The argument above covers only the sequencer. Its batch is not stable until another node has written it, and that node's clocks have not jumped. So a node delays the write of a batch whose expiry clock is ahead of both its own clock and its median (`ExpiryWait`). With correct clocks a batch arrives after its time, and costs one comparison. After a jump, commits wait for as long as the jump.
+
+A lead of 5 ms is tolerated, because the medians of two nodes differ by the delays of their heartbeats. Some tolerance must remain: a sequencer that is ahead by less than a batch's transit looks like a faster link. A lead above the expiry clock's headroom does not wait, since only clocks that went back cause it.
+
+**Rejected on paper.** Stopping the expiry clock for a round trip after each gap between two readings: a linearizable read would see expired rows after every delay in scheduling. Delaying the apply instead of the write: the sequencer would still apply by its own clock.
+
+**Test.** `test_short_jump_of_the_sequencer_expires_no_row_early` measured a row that expired 0.38 s early before the fix. `ExpiryWaitTest`.
 
 ## Most clocks were ahead
 
@@ -26,9 +32,3 @@ Two attempts were built, and undone. In both, two of three clocks were a year ah
 A record that keeps expired rows expired would repair only the first of these failures. The nodes cannot tell a correction from a wrong step back, since they read the same clocks in both. After either, a `ttl_column` needs a clock that has stepped back, or it rejects current rows. A plain `ttl` needs one that has not, or the next step forward expires its rows early. So no single expiry clock serves both kinds of table.
 
 **Test.** `test_brief_clock_error_deletes_no_row_and_needs_no_operator`.
-
-## What a fix needs
-
-An expiry clock in each entry, apart from its timestamp. For the first fault, it would follow only times that peers have reported, without extrapolation.
-
-For the second, it would keep advancing through a lead, and the catalog would hold that lead as an offset of every `ttl_column`. One commit must change the offset and convert the deadlines of all such tables, before the clock advances. `TtlChange` cannot express that shift without rounding again. So it changes the formats of batches, of the storage's state and of the expiry history, and every comparison with a deadline in certification. None of that was built.

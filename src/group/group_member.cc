@@ -147,7 +147,11 @@ void GroupMember::set_service_status(const ServiceStatus& status) {
 }
 
 GroupEffects GroupMember::take_effects() {
-  context_.effects.log_write = context_.disk.start_write(is_verified(), context_.current_time);
+  if (!expiry_wait_.delay_write(context_.disk.get_queued_batches(), context_.wall_time,
+                                context_.current_time,
+                                [this] { return estimate_cluster_time().earliest; })) {
+    context_.effects.log_write = context_.disk.start_write(is_verified(), context_.current_time);
+  }
   send_heartbeats();
   return std::exchange(context_.effects, {});
 }
@@ -518,7 +522,11 @@ void GroupMember::send_heartbeats() {
                    .delays = node == sequencer_ ? context_.nodes.get_delays(context_.identity.node)
                                                 : NodeDelays(),
                    .accepts_sparse_acknowledgements = peer.are_acknowledgements_redundant(),
-                   .expiry_limit = expiry_limit_.compute_limit(current_time)}});
+                   .expiry_limit = expiry_limit_.compute_limit(current_time),
+                   .continued_expiry_clock =
+                       stopped_clock_offset_
+                           ? WallTime(current_time.time_since_epoch() + *stopped_clock_offset_)
+                           : WallTime()}});
   }
 }
 

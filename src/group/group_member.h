@@ -11,6 +11,7 @@
 #include "group/confirmation.h"
 #include "group/election.h"
 #include "group/expiry_limit.h"
+#include "group/expiry_wait.h"
 #include "group/failure_detector.h"
 #include "group/group_context.h"
 #include "group/handover_policy.h"
@@ -64,6 +65,8 @@ class GroupMember final : public LogOwner {
   void record_applied_clock(const AppliedExpiryClock& applied) {
     expiry_limit_.record_applied_clock(applied, context_.current_time);
   }
+  // For the peers. See ExpiryLagMonitor::get_stopped_clock_offset().
+  void set_stopped_clock_offset(std::optional<Duration> offset) { stopped_clock_offset_ = offset; }
   // Whether the sequencer has long been unable to order, because every quorum has a peer that does
   // not apply its entries. The primary component then does not count as working.
   void set_ordering_blocked(bool is_blocked) { is_ordering_blocked_ = is_blocked; }
@@ -230,6 +233,8 @@ class GroupMember final : public LogOwner {
   std::vector<NodeId> file_nodes_;
   ServiceStatus service_status_;
   ExpiryLimit expiry_limit_;
+  ExpiryWait expiry_wait_;
+  std::optional<Duration> stopped_clock_offset_;
   std::uint64_t heartbeat_counter_ = 0;
   // What this boot found on its disk, to compare with peers' records.
   const PeerRecord recovered_record_;

@@ -161,6 +161,9 @@ struct Heartbeat {
   bool accepts_sparse_acknowledgements = false;
   // See ExpiryLimit::compute_limit().
   WallTime expiry_limit;
+  // The expiry clock plus the time for which it has stood still. Zero unless the wall clocks are
+  // behind it.
+  WallTime continued_expiry_clock;
 
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
@@ -174,7 +177,7 @@ struct Heartbeat {
           tag_field<10>(delays), tag_field<11>(status.requests_election),
           tag_field<12>(status.slow_sequencer_count),
           tag_field<50>(accepts_sparse_acknowledgements), tag_field<60>(expiry_limit),
-          tag_field<70>(status.service.is_degraded));
+          tag_field<61>(continued_expiry_clock), tag_field<70>(status.service.is_degraded));
     }
   }
 };

@@ -41,6 +41,11 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   status_ = heartbeat.status;
   delays_ = heartbeat.delays;
   expiry_limit_ = heartbeat.expiry_limit;
+  stopped_clock_offset_.reset();
+  if (heartbeat.continued_expiry_clock != WallTime()) {
+    stopped_clock_offset_ =
+        heartbeat.continued_expiry_clock.time_since_epoch() - current_time.time_since_epoch();
+  }
   accepts_sparse_acknowledgements_ = heartbeat.accepts_sparse_acknowledgements;
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
   const Duration round_trip_time =

@@ -42,6 +42,10 @@ class Peer {
   // Empty unless the peer follows this node.
   [[nodiscard]] const NodeDelays& get_delays() const { return delays_; }
   [[nodiscard]] WallTime get_expiry_limit() const { return expiry_limit_; }
+  // Heartbeat::continued_expiry_clock minus the own monotonic time of its arrival.
+  [[nodiscard]] std::optional<Duration> get_stopped_clock_offset() const {
+    return is_reachable_ ? stopped_clock_offset_ : std::nullopt;
+  }
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
   // The minimum of the last 5 to 10 minutes, so queueing does not count.
   [[nodiscard]] Duration get_round_trip_time() const;
@@ -85,6 +89,7 @@ class Peer {
   MemberStatus status_;
   NodeDelays delays_;
   WallTime expiry_limit_;
+  std::optional<Duration> stopped_clock_offset_;
   // On the peer's clock.
   MonotonicTime status_send_time_;
   std::optional<MonotonicTime> lag_start_time_;

@@ -51,14 +51,21 @@ WallTime ExpiryClock::compute_limit(const GroupMember& group) {
   return highest_limit != WallTime() ? std::min(limit, highest_limit) : limit;
 }
 
-void ExpiryLagMonitor::record_lag(const StorageState& applied, WallTime cluster_time,
-                                  MonotonicTime current_time) {
+void ExpiryLagMonitor::record_lag(const StorageState& applied, const GroupMember& group,
+                                  WallTime cluster_time, MonotonicTime current_time) {
   if (std::exchange(clock_, applied.get_expiry_clock()) != applied.get_expiry_clock()) {
-    advance_time_ = current_time;
+    clock_offset_ = clock_.time_since_epoch() - current_time.time_since_epoch();
   }
   // The time since the last entry is no lag, because the next entry makes up for it.
   const Duration previous_lag =
       std::exchange(lag_, std::min(cluster_time, applied.timestamp) - applied.get_expiry_clock());
+  if (lag_ < Duration::zero()) {
+    // This process may have started, or caught up, long after the expiry clock stopped.
+    for (const auto& [node, peer] : group.get_peers()) {
+      clock_offset_ =
+          std::max(clock_offset_, peer.get_stopped_clock_offset().value_or(clock_offset_));
+    }
+  }
   if (std::chrono::abs(lag_) < min_reported_lag / (next_warning_time_ ? 2 : 1)) {
     if (std::exchange(next_warning_time_, std::nullopt)) {
       spdlog::info("the expiry clock agrees with the nodes' clocks again: lag_s={:.0f}",

@@ -51,21 +51,20 @@ class ExpiryLagMonitor {
   static constexpr Duration min_reported_lag = std::chrono::seconds(10);
 
   // `cluster_time` is the lower median of the wall clocks. Precondition: the node is synced.
-  void record_lag(const StorageState& applied, WallTime cluster_time, MonotonicTime current_time);
+  void record_lag(const StorageState& applied, const GroupMember& group, WallTime cluster_time,
+                  MonotonicTime current_time);
   // Negative if the expiry clock is ahead.
   [[nodiscard]] Duration get_lag() const { return lag_; }
-  // The expiry clock minus the monotonic time at which it last advanced. Nullopt unless it has
-  // stopped because the wall clocks are behind it.
+  // The expiry clock minus the monotonic time at which it last advanced, by the node that saw this
+  // first. Nullopt unless it has stopped because the wall clocks are behind it.
   [[nodiscard]] std::optional<Duration> get_stopped_clock_offset() const {
-    return lag_ < Duration::zero()
-               ? std::optional(clock_.time_since_epoch() - advance_time_.time_since_epoch())
-               : std::nullopt;
+    return lag_ < Duration::zero() ? std::optional(clock_offset_) : std::nullopt;
   }
 
  private:
   Duration lag_{0};
   WallTime clock_;
-  MonotonicTime advance_time_;
+  Duration clock_offset_{0};
   // Set while the lag exceeds the threshold.
   std::optional<MonotonicTime> next_warning_time_;
 };

@@ -19,8 +19,9 @@ void StatusPublisher::publish_status(NodeState state) {
   const LogIndex& log = group.get_log();
   const auto [earliest_time, latest_time] = group.estimate_cluster_time();
   if (state == NodeState::synced && earliest_time != WallTime()) {
-    expiry_lag_.record_lag(applier_.get_state(), earliest_time, parts_.thread.current_time);
+    expiry_lag_.record_lag(applier_.get_state(), group, earliest_time, parts_.thread.current_time);
   }
+  parts_.group.set_stopped_clock_offset(expiry_lag_.get_stopped_clock_offset());
   const bool has_time = latest_time != WallTime();
   const Duration monotonic_time = parts_.thread.current_time.time_since_epoch();
   if (earliest_time != WallTime()) {

@@ -22,7 +22,7 @@ class StatusPublisher {
   struct Dependencies {
     const ReplicaOptions& options;
     const ProtocolThread& thread;
-    const GroupMember& group;
+    GroupMember& group;
     const Log& log;
     const LagMeter& lag_meter;
     const ReplicaCounters& counters;

@@ -76,12 +76,14 @@ def test_jump_of_the_sequencer_expires_no_row(create_cluster, tmp_path, is_node_
     assert reader.execute_sql("SELECT count(*) FROM leases") == [(11,)]
 
 
-@pytest.mark.known_bug("a short jump cannot be told from a pause of the process", strict=False)
-def test_short_jump_of_the_sequencer_expires_no_row_early(create_cluster, tmp_path):
+@pytest.mark.parametrize("is_node_down", [False, True], ids=["three_clocks", "two_clocks"])
+def test_short_jump_of_the_sequencer_expires_no_row_early(create_cluster, tmp_path, is_node_down):
     """The clocks of the sequencer jump by 0.4 s while rows expire every millisecond."""
     cluster = create_cluster(node_count=3)
     sequencer = start_with_clock_jump(cluster, tmp_path, jump_ms=400)
-    reader = next(node for node in cluster.nodes if node is not sequencer)
+    reader, third_node = (node for node in cluster.nodes if node is not sequencer)
+    if is_node_down:
+        third_node.stop_process()
     reader.execute_sql("CREATE TABLE t (at timestamptz) WITH (ttl = '1 s', ttl_column = 'at')")
     reader.execute_sql("CREATE TABLE writes (id int)")
     reader.execute_sql(

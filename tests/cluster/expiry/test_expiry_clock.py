@@ -245,20 +245,30 @@ def test_no_statement_deletes_a_live_row_while_the_expiry_clock_is_ahead(
     assert node.execute_sql("TABLE plain UNION ALL TABLE long") == [(current_time,)] * 2
 
 
-@pytest.mark.known_bug("a restarted writer does not know how long the expiry clock has stood still")
-@pytest.mark.parametrize("restarts_writer", [True, False], ids=["restarted_writer", "control"])
-def test_row_that_is_written_while_clocks_are_behind_keeps_its_ttl(create_cluster, restarts_writer):
+@pytest.mark.known_bug("no node knows how long the expiry clock has stood still", cases=["full"])
+@pytest.mark.parametrize(
+    "restarted_groups",
+    [[[0]], [[1], [2], [0]], [[0, 1, 2]], []],
+    ids=["writer", "rolling", "full", "control"],
+)
+def test_row_that_is_written_while_clocks_are_behind_keeps_its_ttl(
+    create_cluster, restarted_groups
+):
     """Afterwards the expiry clock makes up for the time that it has stood still."""
     cluster = create_cluster(node_count=3)
     offset_path = connect_time_server(cluster, cluster.nodes)
     node = cluster.initialize_cluster().nodes[0]
     node.execute_sql("CREATE TABLE leases (id int) WITH (ttl = '1 hour')")
     set_clock_offset(offset_path, -3600)
-    time.sleep(10 if restarts_writer else 5)
-    if restarts_writer:
-        node.stop_process()
+    time.sleep(10 if restarted_groups else 5)
+    for node_indexes in restarted_groups:
+        for index in node_indexes:
+            cluster.nodes[index].stop_process()
         cluster.start_nodes()
         cluster.wait_until_synced()
+    if sum(map(len, restarted_groups)) == len(cluster.nodes):
+        # Until the new processes have limits, the expiry clock may gain RESTART_GAIN_S.
+        time.sleep(8)
     insert_time = datetime.now(UTC)
     node.execute_sql("INSERT INTO leases VALUES (1)")
     set_clock_offset(offset_path, 2 * DAY_S)
