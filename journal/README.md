@@ -190,10 +190,9 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 ## Bugs
 
-[bugs/](bugs/) has one file for each bug, with its cause. `head -qn1 journal/bugs/*.md` lists their titles. These are open, besides other [known issues](../docs/known-issues.md):
+[bugs/](bugs/) has one file for each bug, with its cause. `head -qn1 journal/bugs/*.md` lists their titles. [An index](remaining-issues.md) says why each remaining loss or wrong result stays. These are open, besides other [known issues](../docs/known-issues.md):
 
 - [Scheduling jitter keeps the bulk window at its minimum](bugs/bulk-window-under-jitter.md)
-- [A deferred trigger ran before its row's foreign key check](bugs/deferred-trigger-preceded-foreign-key.md)
 - [The donor of a long catch-up hung](bugs/donor-hang.md)
 - [A linearizable read showed expired rows in a mixed cluster](bugs/expired-rows-seen-in-mixed-cluster.md)
 - [A default read is stale after a pause that no clock of the node counts](bugs/pause-with-stopped-clocks.md)

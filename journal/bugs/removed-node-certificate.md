@@ -8,6 +8,8 @@ Found by reading the manual (a model): one page refused every node outside the c
 
 **Why the link stays.** A node that [missed a change](missed-node-change.md) cannot tell a removed node from one that was added again under the same name, and its only path to a quorum may be that node. Views do not record removed names either. A modified program with a leaked key is outside the fault model; the remedy is to replace the authority.
 
+**Why no fix is possible.** Take a node that applies the removal and is then cut off. In one execution nothing else happens. In the other, the removed node is added again with its old certificate, the first node is not told, and later reaches a quorum only through that node. Its disk and the handshake are equal in both, and in the second it must link. Only a rule that a certificate never returns would tell them apart, which is a revocation list, and it would not help a node that has missed the removal too.
+
 **Test.** `test_removed_node_completes_no_quorum_and_reads_nothing`, which passed without a change of the product.
 
 **Open.** `test_node_without_quorum_refuses_certificate_of_removed_node` is an expected failure for the link itself.
