@@ -82,6 +82,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Locks beside hot counters](local-replay.md)
 - [Replay](replay.md)
 - [Replay of rows](row-replay.md)
+- [Rounds of a large batch](row-rounds.md)
 - [Reports](reports.md)
 - [The locks of bulk statements](bulk-locks.md)
 - [Replay of routines and triggers](replay-of-routines.md)

@@ -60,10 +60,4 @@ the change feed. Each rule was removed in turn. The table counts one run of the 
 Independent testing found one more rule. The replayed rows shared one record of volatile calls, so a row could take another's `nextval`, while retained rows kept their
 `currval`. Each row must now make exactly its own calls.
 
-## Open
-
-- A statement that scans a range of its target is no batch. It restarts under a [lock with a budget](bulk-locks.md). The origin could send each scanned row as an input, and the gaps between them as certified ranges.
-- Nor is a staged one, so an update of a million busy rows gets 40001. Rounds on the origin would shrink the changed rows, but the fragments are immutable and take seconds to replicate. The last
-  entry would have to carry rows that override them at the same sequence number, which the storage cannot do.
-- The simulator has no batches.
-- A batch's trace and inputs, at most 1 MiB each, are outside the memory account, like its read-set.
+Statements that scan a range, and staged ones, are replayed in [rounds on their origin](row-rounds.md).

@@ -36,6 +36,12 @@ KeyIntervalSet::KeyIntervalSet(std::vector<KeyInterval> intervals, std::size_t m
   widen_intervals(max_size);
 }
 
+KeyIntervalSet KeyIntervalSet::get_union(const KeyIntervalSet& other, std::size_t max_size) const {
+  std::vector<KeyInterval> intervals = intervals_;
+  intervals.insert(intervals.end(), other.intervals_.begin(), other.intervals_.end());
+  return KeyIntervalSet(std::move(intervals), max_size);
+}
+
 bool KeyIntervalSet::should_merge(std::string_view begin) const {
   return !intervals_.empty() &&
          (begin <= intervals_.back().end ||

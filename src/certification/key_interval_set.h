@@ -41,6 +41,8 @@ class KeyIntervalSet {
   // Appends a read of `key_kind` for each single key, and a range for each other interval.
   void append_reads(std::string& read_set, ReadKind key_kind) const;
 
+  [[nodiscard]] KeyIntervalSet get_union(const KeyIntervalSet& other, std::size_t max_size) const;
+
   [[nodiscard]] bool is_empty() const { return intervals_.empty(); }
   [[nodiscard]] bool contains(std::string_view key) const;
   [[nodiscard]] bool intersects(const CertifiedRead& read) const;

@@ -24,7 +24,10 @@ absl::StatusOr<DamagedBlocks> find_damaged_blocks(StagedMutations& staged,
                                                   const Snapshot& snapshot) {
   DamagedBlocks blocks;
   std::string fragment;
-  for (std::uint64_t begin_offset = 0; StagedMutations::Block & block : staged.blocks) {
+  for (std::size_t index = 0; index < staged.blocks.size() && !staged.find_inline_block(index);
+       ++index) {
+    StagedMutations::Block& block = staged.blocks[index];
+    const std::uint64_t begin_offset = staged.get_block_offset(index);
     for (std::uint64_t offset = begin_offset; offset < block.end_offset;
          offset += fragment.size()) {
       QUORATE_DECLARE_OR_RETURN(version, snapshot.get(staged.make_fragment_key(offset), &fragment));
@@ -33,7 +36,6 @@ absl::StatusOr<DamagedBlocks> find_damaged_blocks(StagedMutations& staged,
         break;
       }
     }
-    begin_offset = block.end_offset;
   }
   return blocks;
 }
@@ -91,9 +93,14 @@ absl::Status repair_staged_commit(StagedMutations& staged, SequenceNumber sequen
   }
   for (const auto& [key, damaged] : blocks) {
     damaged.block.replacement = std::make_shared<const std::string>();
+    // Without an amendment, the commit writes the rows that it should have replaced.
+    const std::vector<std::uint32_t>& run_starts = staged.amendments.run_starts;
+    const bool is_amendment =
+        !run_starts.empty() && damaged.offset >= staged.get_block_offset(run_starts.front());
+    const SequenceNumber first_valid = is_amendment ? sequence_number + 1 : sequence_number;
     lost_ranges.push_back({damaged.block.first_key, damaged.block.last_key + '\0',
-                           [sequence_number](std::string_view, SequenceNumber version) {
-                             return version < sequence_number;
+                           [first_valid](std::string_view, SequenceNumber version) {
+                             return version < first_valid;
                            }});
   }
   return absl::OkStatus();

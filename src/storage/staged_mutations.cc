@@ -20,12 +20,34 @@ std::string StagedMutations::encode_all_discards() const {
   return mutations;
 }
 
+std::optional<std::string_view> StagedMutations::find_inline_block(std::size_t index) const {
+  const std::string_view bytes = amendments.inline_mutations;
+  const std::uint64_t remaining_size = blocks.back().end_offset - get_block_offset(index);
+  if (remaining_size > bytes.size()) {
+    return std::nullopt;
+  }
+  return bytes.substr(bytes.size() - remaining_size,
+                      blocks[index].end_offset - get_block_offset(index));
+}
+
+void StagedMutationsBuilder::begin_run() {
+  staged_.amendments.run_starts.push_back(static_cast<std::uint32_t>(staged_.blocks.size()));
+}
+
+void StagedMutationsBuilder::inline_pending_blocks() {
+  staged_.amendments.inline_mutations = buffer_.substr(taken_offset_ - buffer_offset_);
+}
+
 void StagedMutationsBuilder::add_mutation(const Mutation& mutation) {
   if (mutation.kind == MutationKind::discard_range ||
       mutation.key.starts_with(expiry_history_prefix)) {
     append_mutation(staged_.discards, mutation);
-    return;
+  } else {
+    add_amendment(mutation);
   }
+}
+
+void StagedMutationsBuilder::add_amendment(const Mutation& mutation) {
   const std::size_t size = buffer_offset_ + buffer_.size() - block_offset_;
   const std::size_t key_size = block_.first_key.size() + block_.last_key.size();
   if (size + mutation.value.size() > sizes_.block_size &&

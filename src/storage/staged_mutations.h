@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,33 @@ namespace quorate {
 
 inline constexpr char fragment_key_prefix = '\xFE';
 
-// Describes a stream of encoded puts and removes, in ascending key order.
+// From cluster version 6: what the origin has changed after it had staged its first mutations.
+struct StagedAmendments {
+  // The index of the first block of each further run of ascending keys. A mutation replaces those
+  // of its key in the earlier runs, and a discard_range only withdraws them.
+  std::vector<std::uint32_t> run_starts;
+  // The end of the stream, in whole blocks, which has no fragments.
+  std::string inline_mutations;
+  // Encoded log records that follow those of StagedMutations::log_record_entries.
+  std::string inline_log_records;
+  // See is_bit_set(). A bit for each log record that does not count.
+  std::string withdrawn_log_records;
+
+  [[nodiscard]] bool is_empty() const {
+    return run_starts.empty() && inline_log_records.empty() && withdrawn_log_records.empty();
+  }
+  void serialize(auto& archive) {
+    archive(run_starts, inline_mutations, inline_log_records, withdrawn_log_records);
+  }
+};
+
+// Bit n is bit n % 8 of byte n / 8. Those past the end are clear.
+[[nodiscard]] inline bool is_bit_set(std::string_view bitmap, std::size_t index) {
+  return index / 8 < bitmap.size() &&
+         (static_cast<unsigned char>(bitmap[index / 8]) & (1U << (index % 8))) != 0;
+}
+
+// Describes a stream of encoded puts and removes, in ascending key order up to any amendments.
 struct StagedMutations {
   // Whole mutations, in one or more fragments.
   struct Block {
@@ -41,15 +68,24 @@ struct StagedMutations {
   std::vector<SequenceNumber> log_record_entries;
   // A bit for each LogRecordKind among those.
   std::uint32_t log_record_kinds = 0;
+  StagedAmendments amendments;
 
+  [[nodiscard]] std::uint64_t get_block_offset(std::size_t index) const {
+    return index == 0 ? 0 : blocks[index - 1].end_offset;
+  }
+  // The mutations of the block, unless they are in fragments.
+  [[nodiscard]] std::optional<std::string_view> find_inline_block(std::size_t index) const;
   // The key of the fragment that starts at `offset`.
   [[nodiscard]] std::string make_fragment_key(std::uint64_t offset) const;
   // Returns `discards`, followed by a mutation that discards the fragments.
   [[nodiscard]] std::string encode_all_discards() const;
   void serialize(auto& archive) {
     archive(stage_id, blocks, discards);
-    if (archive.has_trailing_fields(log_record_kinds != 0)) {
+    if (archive.has_trailing_fields(log_record_kinds != 0 || !amendments.is_empty())) {
       archive(log_record_entries, log_record_kinds);
+      if (archive.has_trailing_fields(!amendments.is_empty())) {
+        archive(amendments);
+      }
     }
   }
 };
@@ -71,6 +107,12 @@ class StagedMutationsBuilder {
 
   // Precondition: puts and removes ascend by key.
   void add_mutation(const Mutation& mutation);
+  // Call after finish_block(). The following calls of add_amendment() form a run.
+  void begin_run();
+  // As add_mutation(), where a discard_range withdraws the mutation of its key.
+  void add_amendment(const Mutation& mutation);
+  // Call after finish_block(), and last. The blocks that are pending get no fragments.
+  void inline_pending_blocks();
   // The encoded bytes that the block of the last mutation still has room for.
   [[nodiscard]] std::size_t get_free_block_size() const;
   // Adds encoded puts of rows to the block of the last mutation, with the same precondition.

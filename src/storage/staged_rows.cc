@@ -1,10 +1,13 @@
 #include "storage/staged_rows.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "storage/key_hash.h"
+#include "storage/overlay_iterator.h"
 
 namespace quorate {
 namespace {
@@ -13,17 +16,19 @@ namespace {
 constexpr std::size_t keys_per_filter_word = 4;
 // 8 MiB for one commit. Further blocks have no filter.
 constexpr std::size_t max_filter_word_count = std::size_t{1} << 20U;
+// The version of a withdrawal. No commit has this sequence number.
+constexpr RowVersion withdrawn_version{SequenceNumber{UINT64_MAX}};
 
 }  // namespace
 
 class StagedRows::Iterator final : public RowIterator {
  public:
-  Iterator(const StagedRows& source, KeyRange range, ScanDirection direction)
+  Iterator(const StagedRows& source, BlockSpan run, KeyRange range, ScanDirection direction)
       : source_(source),
         begin_(range.begin),
         end_(range.end),
         is_forward_(direction == ScanDirection::forward),
-        unread_blocks_(source.find_blocks(range)) {}
+        unread_blocks_(source.find_blocks(run, range)) {}
 
   const StoredRow* read_next() override {
     while (next_row_index_ == rows_.size()) {
@@ -70,24 +75,43 @@ class StagedRows::Iterator final : public RowIterator {
   absl::Status status_;
 };
 
+class StagedRows::WithdrawalFilter final : public RowIterator {
+ public:
+  explicit WithdrawalFilter(std::unique_ptr<RowIterator> rows) : rows_(std::move(rows)) {}
+
+  const StoredRow* read_next() override {
+    const StoredRow* row = rows_->read_next();
+    while (row != nullptr && row->version == withdrawn_version) {
+      row = rows_->read_next();
+    }
+    return row;
+  }
+  [[nodiscard]] absl::Status get_status() const override { return rows_->get_status(); }
+
+ private:
+  std::unique_ptr<RowIterator> rows_;
+};
+
 StagedRows::StagedRows(StagedMutations staged, std::shared_ptr<const Snapshot> fragments,
                        SequenceNumber sequence_number)
     : staged_(std::move(staged)),
       fragments_(std::move(fragments)),
-      sequence_number_(sequence_number) {}
+      sequence_number_(sequence_number),
+      runs_{{0, staged_.blocks.size()}} {
+  for (const std::size_t start : staged_.amendments.run_starts) {
+    runs_.back().end = std::clamp(start, runs_.back().begin, runs_.back().end);
+    runs_.push_back({runs_.back().end, staged_.blocks.size()});
+  }
+}
 
-StagedRows::BlockSpan StagedRows::find_blocks(KeyRange range) const {
-  const std::vector<StagedMutations::Block>& blocks = staged_.blocks;
+StagedRows::BlockSpan StagedRows::find_blocks(BlockSpan run, KeyRange range) const {
+  const auto blocks = std::span(staged_.blocks).first(run.end).subspan(run.begin);
   const auto begin =
       std::ranges::lower_bound(blocks, range.begin, is_key_less, &StagedMutations::Block::last_key);
   const auto end = std::ranges::lower_bound(begin, blocks.end(), range.end, is_key_less,
                                             &StagedMutations::Block::first_key);
-  return {static_cast<std::size_t>(begin - blocks.begin()),
-          static_cast<std::size_t>(end - blocks.begin())};
-}
-
-std::uint64_t StagedRows::get_block_offset(std::size_t index) const {
-  return index == 0 ? 0 : staged_.blocks[index - 1].end_offset;
+  return {run.begin + static_cast<std::size_t>(begin - blocks.begin()),
+          run.begin + static_cast<std::size_t>(end - blocks.begin())};
 }
 
 absl::Status StagedRows::read_block(std::size_t index, std::string& bytes) const {
@@ -95,9 +119,13 @@ absl::Status StagedRows::read_block(std::size_t index, std::string& bytes) const
     bytes = *replacement;
     return absl::OkStatus();
   }
+  if (const std::optional<std::string_view> block = staged_.find_inline_block(index)) {
+    bytes = *block;
+    return absl::OkStatus();
+  }
   bytes.clear();
   std::string later_fragment;
-  for (const std::uint64_t offset = get_block_offset(index);
+  for (const std::uint64_t offset = staged_.get_block_offset(index);
        offset + bytes.size() < staged_.blocks[index].end_offset; bytes += later_fragment) {
     const std::uint64_t fragment_offset = offset + bytes.size();
     const absl::StatusOr<RowVersion> version = fragments_->get(
@@ -115,6 +143,9 @@ absl::Status StagedRows::read_block(std::size_t index, std::string& bytes) const
 }
 
 StoredRow StagedRows::make_row(const Mutation& mutation) const {
+  if (mutation.kind == MutationKind::discard_range) {
+    return {mutation.key, {}, withdrawn_version};
+  }
   return {mutation.key, mutation.value,
           mutation.kind == MutationKind::put ? RowVersion{sequence_number_, mutation.expiry}
                                              : RowVersion{}};
@@ -140,12 +171,28 @@ void StagedRows::build_filter(std::string_view block, BlockFilter& filter) const
 
 absl::StatusOr<std::optional<RowVersion>> StagedRows::find(std::string_view key,
                                                            std::string* value) const {
+  for (const BlockSpan run : std::views::reverse(runs_)) {
+    absl::StatusOr<std::optional<RowVersion>> version = find_in_run(run, key, value);
+    if (version.ok() && *version == withdrawn_version) {
+      break;
+    }
+    if (!version.ok() || version->has_value()) {
+      return version;
+    }
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<std::optional<RowVersion>> StagedRows::find_in_run(BlockSpan run,
+                                                                  std::string_view key,
+                                                                  std::string* value) const {
+  const auto blocks = std::span(staged_.blocks).first(run.end).subspan(run.begin);
   const auto found =
-      std::ranges::lower_bound(staged_.blocks, key, is_key_less, &StagedMutations::Block::last_key);
-  if (found == staged_.blocks.end() || is_key_less(key, found->first_key)) {
+      std::ranges::lower_bound(blocks, key, is_key_less, &StagedMutations::Block::last_key);
+  if (found == blocks.end() || is_key_less(key, found->first_key)) {
     return std::nullopt;
   }
-  const auto index = static_cast<std::size_t>(found - staged_.blocks.begin());
+  const std::size_t index = run.begin + static_cast<std::size_t>(found - blocks.begin());
   BlockFilter& filter = filters_[index];
   if (const KeyHash hash(key);
       filter.is_built && !hash.passes_filter(filter.words[hash.get_index(filter.words.size())])) {
@@ -174,24 +221,36 @@ absl::StatusOr<std::optional<RowVersion>> StagedRows::find(std::string_view key,
 }
 
 std::unique_ptr<RowIterator> StagedRows::scan(KeyRange range, ScanDirection direction) const {
-  return std::make_unique<Iterator>(*this, range, direction);
+  std::unique_ptr<RowIterator> rows =
+      std::make_unique<Iterator>(*this, runs_.back(), range, direction);
+  // The later runs are smaller, so most rows pass one merge.
+  for (const BlockSpan run : std::views::reverse(runs_) | std::views::drop(1)) {
+    rows = make_overlay_iterator(std::move(rows),
+                                 std::make_unique<Iterator>(*this, run, range, direction),
+                                 direction, std::nullopt);
+  }
+  return runs_.size() > 1 ? std::make_unique<WithdrawalFilter>(std::move(rows)) : std::move(rows);
 }
 
 std::uint64_t StagedRows::estimate_size(KeyRange range) const {
-  const BlockSpan blocks = find_blocks(range);
-  return get_block_offset(blocks.end) - get_block_offset(blocks.begin);
+  std::uint64_t size = 0;
+  for (const BlockSpan run : runs_) {
+    const BlockSpan blocks = find_blocks(run, range);
+    size += staged_.get_block_offset(blocks.end) - staged_.get_block_offset(blocks.begin);
+  }
+  return size;
 }
 
 std::vector<std::string_view> StagedRows::list_split_keys(std::size_t part_count) const {
   constexpr std::uint64_t max_block_size = std::uint64_t{1} << 20U;
-  const std::uint64_t total_size = get_block_offset(staged_.blocks.size());
+  const std::uint64_t total_size = staged_.get_block_offset(runs_.front().end);
   std::vector<std::string_view> keys;
   for (std::size_t index = 0; index < staged_.blocks.size(); ++index) {
-    const std::uint64_t offset = get_block_offset(index);
+    const std::uint64_t offset = staged_.get_block_offset(index);
     if (staged_.blocks[index].end_offset - offset > max_block_size) {
       return {};
     }
-    if (offset * part_count >= (keys.size() + 1) * total_size) {
+    if (index < runs_.front().end && offset * part_count >= (keys.size() + 1) * total_size) {
       keys.emplace_back(staged_.blocks[index].first_key);
     }
   }
@@ -199,9 +258,9 @@ std::vector<std::string_view> StagedRows::list_split_keys(std::size_t part_count
 }
 
 bool StagedRows::has_more_rows_than(std::size_t row_count) const {
-  Iterator rows(*this, {}, ScanDirection::forward);
+  const std::unique_ptr<RowIterator> rows = scan({}, ScanDirection::forward);
   for (std::size_t index = 0; index <= row_count; ++index) {
-    if (rows.read_next() == nullptr) {
+    if (rows->read_next() == nullptr) {
       return false;
     }
   }
@@ -210,12 +269,15 @@ bool StagedRows::has_more_rows_than(std::size_t row_count) const {
 
 absl::StatusOr<std::string> StagedRows::read_all_mutations() const {
   std::string mutations;
-  std::string block;
-  for (std::size_t index = 0; index < staged_.blocks.size(); ++index) {
-    if (absl::Status status = read_block(index, block); !status.ok()) {
-      return status;
-    }
-    mutations += block;
+  const std::unique_ptr<RowIterator> rows = scan({}, ScanDirection::forward);
+  while (const StoredRow* row = rows->read_next()) {
+    append_mutation(mutations,
+                    row->version.is_present()
+                        ? Mutation{MutationKind::put, row->key, row->value, row->version.expiry}
+                        : Mutation{MutationKind::remove, row->key});
+  }
+  if (absl::Status status = rows->get_status(); !status.ok()) {
+    return status;
   }
   return mutations += staged_.encode_all_discards();
 }

@@ -42,6 +42,7 @@ class StagedRows {
 
  private:
   class Iterator;
+  class WithdrawalFilter;
   // A half-open interval of indexes.
   struct BlockSpan {
     std::size_t begin = 0;
@@ -55,14 +56,20 @@ class StagedRows {
   };
 
   void build_filter(std::string_view block, BlockFilter& filter) const;
-  [[nodiscard]] BlockSpan find_blocks(KeyRange range) const;
-  [[nodiscard]] std::uint64_t get_block_offset(std::size_t index) const;
+  // The blocks of `run` that may have keys of `range`.
+  [[nodiscard]] BlockSpan find_blocks(BlockSpan run, KeyRange range) const;
+  // As find(), but the result may be a withdrawal.
+  [[nodiscard]] absl::StatusOr<std::optional<RowVersion>> find_in_run(BlockSpan run,
+                                                                      std::string_view key,
+                                                                      std::string* value) const;
   absl::Status read_block(std::size_t index, std::string& bytes) const;
   [[nodiscard]] StoredRow make_row(const Mutation& mutation) const;
 
   StagedMutations staged_;
   std::shared_ptr<const Snapshot> fragments_;
   SequenceNumber sequence_number_;
+  // Oldest first, and at least one. See StagedAmendments.
+  std::vector<BlockSpan> runs_;
   mutable std::vector<BlockFilter> filters_{staged_.blocks.size()};
   // Guards the building of filters, and the next member.
   mutable std::mutex filter_mutex_;

@@ -12,6 +12,7 @@
 #include "transaction/commit/revalidator.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
+#include "transaction/replay/row_rounds.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -22,8 +23,11 @@ constexpr int max_admitted_submission_count = 8;
 // Certifying and applying this many keys delays other commits by about half a millisecond.
 constexpr std::size_t min_bulk_key_count = 1000;
 
-std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction) {
-  if (transaction.writes.get_encoded_size() <=
+std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction,
+                                             const CommitOptions& options) {
+  if ((options.replay_policy != ReplayPolicy::always_with_rounds ||
+       transaction.trace.find_batch() == no_command) &&
+      transaction.writes.get_encoded_size() <=
           (transaction.allows_revalidation ? staging_threshold : max_direct_mutations_size) &&
       transaction.writes.get_log_record_count() <= max_direct_log_record_count) {
     return std::nullopt;
@@ -42,7 +46,8 @@ class CommitDriver {
         workspace_(transaction),
         client_(transaction.client),
         locks_(locks),
-        staging_(choose_staging(transaction)),
+        row_replayer_(options.row_replayer),
+        staging_(choose_staging(transaction, options)),
         protocol_(workspace_, services_.hot_keys, options, staging_) {}
   CommitDriver(const CommitDriver&) = delete;
   CommitDriver& operator=(const CommitDriver&) = delete;
@@ -138,6 +143,9 @@ class CommitDriver {
   void perform_action(const CommitProtocol::Revalidate& action) {
     throw_if_interrupted(client_);
     ++services_.counters.revalidation_count;
+    if (action.is_round) {
+      return run_round(action.forced_row_step);
+    }
     if (!revalidator_) {
       revalidator_ = std::make_unique<Revalidator>(workspace_, services_.storage,
                                                    *services_.channel, services_.counters, client_);
@@ -145,12 +153,24 @@ class CommitDriver {
     protocol_.handle_outcome(revalidator_->decide_outcome(action.reads));
   }
 
+  void run_round(std::size_t forced_row_step) {
+    if (!rounds_) {
+      rounds_ = std::make_unique<RowRounds>(
+          workspace_, locks_.get_implicit_locks(), *row_replayer_,
+          staging_ ? staging_->get_fragment_prefix() : std::string(key_space_end));
+    }
+    Outcome outcome = rounds_->run_round(forced_row_step);
+    run_on_reader_thread([&] { protocol_.handle_outcome(std::move(outcome)); });
+  }
+
   void perform_action(CommitProtocol::LockKeys& action) {
     // A few round trips usually suffice. This much is lost if the origin dies.
     constexpr Duration lifetime = std::chrono::milliseconds(500);
     if (ImplicitLocks& implicit_locks = locks_.get_implicit_locks();
         !implicit_locks.holds_intervals()) {
-      implicit_locks.lock_intervals(cover_rows(action.keys.get_intervals()), lifetime, lifetime);
+      implicit_locks.lock_intervals(
+          cover_rows(action.keys.get_intervals()), lifetime, lifetime, {},
+          action.has_wait_budget ? implicit_locks.take_wait_budget() : Duration::zero());
     }
     protocol_.handle_outcome({});
   }
@@ -227,14 +247,16 @@ class CommitDriver {
   }
 
   TransactionServices& services_;
-  Workspace& workspace_;
+  RunningTransaction& workspace_;
   TransactionClient* client_;
   TransactionLocks& locks_;
+  RowReplayer* row_replayer_;
   const MonotonicTime submission_time_ = SystemClock().get_monotonic_time();
   const std::optional<StagingOptions> staging_;
   CommitProtocol protocol_;
   AdmissionPermit permit_;
   std::unique_ptr<Revalidator> revalidator_;
+  std::unique_ptr<RowRounds> rounds_;
   std::unique_ptr<FragmentPipeline> fragments_;
   std::size_t staged_size_ = 0;
   int staged_submission_count_ = 0;

@@ -25,10 +25,15 @@ inline constexpr std::chrono::hours fragment_lifetime{1};
 
 // A transaction that has used more keys, about 4,000, is not replayed.
 inline constexpr std::size_t max_command_trace_size = std::size_t{64} << 10U;
-// The same for a transaction with a batch, and separately for the batch's inputs and results.
+// The same for the sequencer's replay of a batch, and separately for the batch's inputs and
+// results.
 inline constexpr std::size_t max_batch_trace_size = std::size_t{1} << 20U;
 // A statement with fewer input rows is replayed as a whole.
 inline constexpr std::size_t min_batch_row_count = 32;
+// The same for the rows that a range scan has read.
+inline constexpr std::size_t min_scanned_batch_row_count = 1024;
+// A batch whose parameters exceed max_replay_size is replayed only on its origin.
+inline constexpr std::size_t max_batch_parameter_size = std::size_t{32} << 20U;
 // The sequencer's protocol thread waits while it queues for their keys.
 inline constexpr std::size_t max_batch_row_count = 16'384;
 // Applies to a replay's commands, to its result and to its writes.

@@ -88,6 +88,14 @@ void LogFollower::visit_records(RecordVisitor visit) const {
 void LogFollower::visit_staged_records(RecordVisitor visit) const {
   OrderedTail tail;
   std::string buffer;
+  const StagedAmendments& amendments = staged_->amendments;
+  std::size_t record_count = 0;
+  const auto visit_record = [&](const Mutation& record, SequenceNumber entry) {
+    if (!is_bit_set(amendments.withdrawn_log_records, record_count++) &&
+        decode<LogRecordKey>(record.key).kind == kind_) {
+      visit(record.value, entry);
+    }
+  };
   for (const SequenceNumber& entry : staged_->log_record_entries) {
     auto commit = find_commit(tail.commits, entry);
     if (commit == tail.commits.end() || commit->sequence_number != entry) {
@@ -102,13 +110,12 @@ void LogFollower::visit_staged_records(RecordVisitor visit) const {
     const bool is_last = &entry == &staged_->log_record_entries.back();
     Decoder decoder{std::string_view(buffer)};
     while (is_last ? !decoder.is_at_end() : starts_with_whole_record(decoder.get_remaining())) {
-      if (const Mutation record = read_mutation(decoder);
-          decode<LogRecordKey>(record.key).kind == kind_) {
-        visit(record.value, entry);
-      }
+      visit_record(read_mutation(decoder), entry);
     }
     buffer.erase(0, buffer.size() - decoder.get_remaining().size());
   }
+  visit_log_records(amendments.inline_log_records,
+                    [&](const Mutation& record) { visit_record(record, position_); });
 }
 
 }  // namespace quorate

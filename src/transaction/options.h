@@ -18,6 +18,7 @@
 namespace quorate {
 
 class LocalReplayer;
+class RowReplayer;
 class SessionLocks;
 class Snapshot;
 class Transaction;
@@ -223,6 +224,8 @@ enum class ReplayPolicy : std::uint8_t {
   always,
   // For tests: as `always`, and every other row of a batch counts as changed.
   always_with_rows,
+  // For tests: every batch is staged, and its origin replays some rows in each of two rounds.
+  always_with_rounds,
 };
 
 struct CommitOptions {
@@ -234,6 +237,8 @@ struct CommitOptions {
   // Otherwise a staged commit that keeps meeting writes between its keys gets ConflictError,
   // instead of making their writers wait.
   bool may_lock_keys = true;
+  // If set, this node may replay the changed rows of a batch. See RowRounds.
+  RowReplayer* row_replayer = nullptr;
 };
 
 struct CommitResult {

@@ -44,6 +44,8 @@ struct RunningTransaction : Workspace {
            isolation_level == IsolationLevel::read_committed;
   }
 
+  // Call after an addition to `writes`. May wait for memory, or spill them.
+  virtual void charge_write_memory() = 0;
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
   [[nodiscard]] virtual bool is_in_statement() const = 0;

@@ -165,7 +165,7 @@ Transaction::State::State(TransactionServices& node_services,
     set_isolation_level(isolation_level);
   }
   if (options.is_replayable) {
-    trace.enable_recording();
+    trace.enable_recording(&services.write_memory);
   }
 }
 
@@ -188,6 +188,10 @@ void Transaction::State::add_write(Mutation mutation) {
     record_undone_write();
   }
   buffer_write(*this, mutation);
+}
+
+void Transaction::State::charge_write_memory() {
+  charge_writes(*this);
 }
 
 void Transaction::State::record_cursor_ranges() {
@@ -421,6 +425,10 @@ CommandId Transaction::begin_traced_command() {
 
 CommandTrace& Transaction::get_trace() {
   return state_->trace;
+}
+
+const Workspace& Transaction::get_workspace() const {
+  return *state_;
 }
 
 CommandId Transaction::find_last_outdated_reader(const CommandList& replayed_commands) const {

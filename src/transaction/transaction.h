@@ -22,6 +22,7 @@
 namespace quorate {
 
 class CommandTrace;
+struct Workspace;
 class DirectWorkspace;
 class KeyIntervalSet;
 class RowDeadlines;
@@ -293,6 +294,7 @@ class Transaction {
   [[nodiscard]] CommandId begin_traced_command();
   void end_traced_command(bool is_replayable);
   [[nodiscard]] CommandTrace& get_trace();
+  [[nodiscard]] const Workspace& get_workspace() const;
   // See CommandTrace.
   [[nodiscard]] CommandId find_last_outdated_reader(const CommandList& replayed_commands) const;
   void record_untraced_read();

@@ -111,6 +111,7 @@ struct Transaction::State final : RunningTransaction {
                : get_visible_snapshot(visibility)->get_expiry_time();
   }
   void add_write(Mutation mutation);
+  void charge_write_memory() override;
   void record_cursor_ranges() override;
   void record_undone_write() {
     reads.record_undone_write();

@@ -58,3 +58,9 @@ add_model_test(pending_inserts pending_inserts holds -DMAX_LENGTH=6)
 foreach(rule VALIDATION GRANT_POSITION PARENT_READ PARENT_WAIT CLAIM)
   add_model_test(pending_inserts_WITHOUT_${rule} pending_inserts fails -DMAX_LENGTH=6 -DWITHOUT_${rule})
 endforeach()
+
+add_model_test(row_rounds row_rounds holds)
+foreach(rule NEW_ENTRIES OTHER_READS RETAINED_READS OLD_RELATIONS NEW_RELATIONS WITHDRAWN_WRITES
+             WITHDRAWN_RECORDS LAST_VALIDATION)
+  add_model_test(WITHOUT_${rule} row_rounds fails -DWITHOUT_${rule})
+endforeach()

@@ -8,6 +8,7 @@
 #include "common/codec.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/functions/volatile_results.h"
+#include "sql/table/index_cursor.h"
 #include "sql/table/write_plan.h"
 
 namespace quorate::sql {
@@ -46,8 +47,9 @@ class BatchPlanner {
     // An INSERT reads its conflicting row itself.
     for (has_target_ = modify_.command == CommandKind::insert; !has_target_;) {
       if (const auto* scan = node->find_details<ScanNode>()) {
-        plan.is_key_set = true;
-        is_valid_ &= add_key_set_scan(*node, *scan);
+        is_valid_ &= add_target_scan(*node, *scan);
+        plan.input_kind = is_valid_ && scan->has_unique_key() ? BatchPlan::InputKind::keys
+                                                              : BatchPlan::InputKind::entries;
         break;
       }
       const auto* join = node->find_details<JoinNode>();
@@ -64,11 +66,11 @@ class BatchPlanner {
       return std::nullopt;
     }
     plan.input = node;
-    if (!plan.is_key_set) {
+    if (plan.input_kind == BatchPlan::InputKind::rows) {
       const SlotSet slots = read_slots_.get_intersection(node->produced_slots);
       plan.input_slots.assign(slots.begin(), slots.end());
     }
-    Encoder{description_}(plan.input_slots, plan.is_key_set);
+    Encoder{description_}(plan.input_slots, plan.input_kind);
     plan.digest = XXH3_64bits(description_.data(), description_.size());
     return plan;
   }
@@ -106,10 +108,14 @@ class BatchPlanner {
     }
   }
 
-  [[nodiscard]] bool add_key_set_scan(const PlanNode& node, const ScanNode& scan) {
-    if (!is_target(scan) || scan.key_set == nullptr || !scan.has_unique_key() ||
-        scan.merges_ranges || !node.children.empty() || scan.lower_bound.expression != nullptr ||
-        scan.upper_bound.expression != nullptr) {
+  [[nodiscard]] bool add_target_scan(const PlanNode& node, const ScanNode& scan) {
+    if (!is_target(scan) || scan.index == nullptr || !scan.token_conditions.empty() ||
+        scan.merges_ranges || !node.children.empty()) {
+      return false;
+    }
+    if (scan.has_unique_key() ? scan.key_set == nullptr || scan.lower_bound.expression != nullptr ||
+                                    scan.upper_bound.expression != nullptr
+                              : scan.layout->may_have_stale_entries()) {
       return false;
     }
     Encoder{description_}(scan.index->index->storage_id.value);

@@ -1,11 +1,12 @@
 #pragma once
 
 // A batch is a write whose plan handles the rows of one input independently of each other. The
-// sequencer runs the same plan on some of those rows. See journal/row-replay.md.
+// sequencer or the origin runs the same plan on some of those rows. See journal/row-replay.md.
 
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -16,10 +17,17 @@
 namespace quorate::sql {
 
 struct BatchPlan {
-  // Its rows are the input. If it is the scan of the target, its keys are.
+  enum class InputKind : std::uint8_t {
+    rows,
+    // Of a scan of the target that seeks unique keys.
+    keys,
+    // The stored keys of the entries in the ranges of any other scan of the target.
+    entries,
+  };
+
   const PlanNode* input = nullptr;
-  bool is_key_set = false;
-  // Those of `input` that the rest of the plan reads. Empty for a key set.
+  InputKind input_kind = InputKind::rows;
+  // For InputKind::rows, those of `input` that the rest of the plan reads.
   std::vector<Slot> input_slots;
   // Of all that a replay runs. Another node may have chosen another plan.
   std::uint64_t digest = 0;
@@ -40,6 +48,11 @@ class BatchHandler {
   // Moves to the next input row, which a first execution has `read_row` assign to `values`.
   [[nodiscard]] virtual bool read_input(std::span<Value> values,
                                         absl::FunctionRef<bool()> read_row) = 0;
+  // The same for InputKind::entries, where it returns the key. An empty one marks the end.
+  [[nodiscard]] virtual std::string_view read_entry(
+      absl::FunctionRef<std::string_view()> read_key) = 0;
+  // Within `read_key`, at the end of a range. `close_cursor` records it as read.
+  virtual void finish_range(absl::FunctionRef<void()> /*close_cursor*/) {}
   // The current input row has changed a row, with these results of RETURNING.
   virtual void record_result(std::span<const Value> values) = 0;
 };

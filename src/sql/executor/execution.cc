@@ -76,6 +76,11 @@ bool Execution::is_batch() const {
   return instance_->batch_plan.has_value();
 }
 
+bool Execution::is_batch_of_keys_or_rows() const {
+  const std::optional<BatchPlan>& plan = instance_->batch_plan;
+  return plan && plan->input_kind != BatchPlan::InputKind::entries;
+}
+
 void Execution::set_batch_handler(BatchHandler& handler) {
   if (handler.begin_batch(instance_->batch_plan ? &*instance_->batch_plan : nullptr)) {
     instance_->batch_handler = &handler;

@@ -38,6 +38,7 @@ class Execution {
   void set_max_row_count(std::uint64_t row_count);
   // Whether the plan has a BatchPlan.
   [[nodiscard]] bool is_batch() const;
+  [[nodiscard]] bool is_batch_of_keys_or_rows() const;
   // Call it before next(). `handler` must outlive the first call of that.
   void set_batch_handler(BatchHandler& handler);
   // Moves to the first row, then to each following one. Returns false at the end, and from then on.

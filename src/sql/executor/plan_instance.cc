@@ -132,7 +132,8 @@ Operator& PlanInstance::create_operator(const PlanNode& node) {
   }
   OperatorPtr created = make_operator(node, *this);
   Operator& result = *operators_.emplace_back(std::move(created));
-  if (batch_plan && batch_plan->input == &node && !batch_plan->is_key_set) {
+  if (batch_plan && batch_plan->input == &node &&
+      batch_plan->input_kind == BatchPlan::InputKind::rows) {
     return *operators_.emplace_back(make_batch_input_operator(result, *this));
   }
   if (!body_.explain || !body_.explain->is_analyzing) {

@@ -144,8 +144,7 @@ class IndexScanOperator final : public Operator {
       : Operator(plan_instance),
         scan_(scan),
         control_(plan_instance.get_scan_control(node)),
-        is_batch_input_(plan_instance.batch_plan && plan_instance.batch_plan->is_key_set &&
-                        plan_instance.batch_plan->input == &node),
+        is_batch_input_(plan_instance.batch_plan && plan_instance.batch_plan->input == &node),
         row_(frame.slots + scan.table->first_slot, scan.table->relation->columns.size()),
         cursor_(*scan.layout),
         key_values_(scan.key_prefix.size()),
@@ -185,7 +184,11 @@ class IndexScanOperator final : public Operator {
       return;
     }
     has_more_keys_ = false;
-    if (const BatchHandler* batch = find_batch_handler(); batch != nullptr && batch->is_replay()) {
+    entry_handler_ = find_batch_handler(BatchPlan::InputKind::entries);
+    if (const BatchHandler* batch = entry_handler_ != nullptr
+                                        ? entry_handler_
+                                        : find_batch_handler(BatchPlan::InputKind::keys);
+        batch != nullptr && batch->is_replay()) {
       return;
     }
     if (!evaluate_range()) {
@@ -255,6 +258,10 @@ class IndexScanOperator final : public Operator {
   void reset() override {
     report_entry_count();
     cursor_.close();
+    if (replay_cursor_ != nullptr) {
+      current_cursor_ = &cursor_;
+      replay_cursor_.reset();
+    }
     returned_row_keys_.clear();
     std::ranges::fill(key_values_, Value());
     lower_bound_ = upper_bound_ = Value();
@@ -293,7 +300,7 @@ class IndexScanOperator final : public Operator {
   }
 
   void complete_row() override {
-    if (late_decoder_ != nullptr) {
+    if (late_decoder_ != nullptr && replay_cursor_ == nullptr) {
       cursor_.decode_current_row(*late_decoder_, row_);
     } else if (is_fetch_deferred_) {
       fetch_row();
@@ -313,9 +320,38 @@ class IndexScanOperator final : public Operator {
     return std::ranges::count(instance.target_slots, scan_.table->get_root_slot()) != 0;
   }
 
-  // Reads the ranges one after the other.
   bool read_next_entry() {
+    return entry_handler_ == nullptr ? read_range_entry() : read_batch_entry();
+  }
+
+  [[gnu::noinline]] bool read_batch_entry() {
+    const auto read_key = [this] {
+      return read_range_entry() ? cursor_.get_entry_key() : std::string_view();
+    };
+    if (!entry_handler_->is_replay()) {
+      return !entry_handler_->read_entry(read_key).empty();
+    }
+    if (replay_cursor_ == nullptr) {
+      replay_cursor_ = std::make_unique<IndexCursor>(*scan_.layout);
+      current_cursor_ = replay_cursor_.get();
+    }
+    do {
+      const std::string_view key = entry_handler_->read_entry(read_key);
+      if (key.empty()) {
+        return false;
+      }
+      instance.get_context().check_interrupts(seek_step_count);
+      replay_cursor_->seek_entry(*instance.get_context().transaction, key);
+    } while (!replay_cursor_->read_next_entry(row_));
+    return true;
+  }
+
+  // Reads the ranges one after the other.
+  [[gnu::always_inline]] bool read_range_entry() {
     while (!has_range_ || !cursor_.read_next_entry(row_)) {
+      if (entry_handler_ != nullptr && std::exchange(has_range_, false)) {
+        entry_handler_->finish_range([this] { cursor_.close(); });
+      }
       if (std::exchange(is_key_unmatched_, false) && is_target()) {
         instance.get_context().needs_read_validation = true;
       }
@@ -415,13 +451,15 @@ class IndexScanOperator final : public Operator {
     encoded_key_.clear();
   }
 
-  // Null unless the keys of this scan are the input of a batch.
-  [[nodiscard]] BatchHandler* find_batch_handler() const {
-    return is_batch_input_ ? instance.batch_handler : nullptr;
+  // Null unless this scan is the input of a batch, of that kind.
+  [[nodiscard]] BatchHandler* find_batch_handler(BatchPlan::InputKind kind) const {
+    return is_batch_input_ && instance.batch_plan.value().input_kind == kind
+               ? instance.batch_handler
+               : nullptr;
   }
 
   bool seek_next_key() {
-    BatchHandler* batch = find_batch_handler();
+    BatchHandler* batch = find_batch_handler(BatchPlan::InputKind::keys);
     const bool has_key = batch != nullptr
                              ? batch->read_input(key_values_, [this] { return read_next_key(); })
                              : read_next_key();
@@ -528,6 +566,10 @@ class IndexScanOperator final : public Operator {
   std::string group_keys_;
   RowHashTable returned_row_keys_{instance, 1, 1};
   IndexCursor cursor_;
+  // Null unless the entries are the input of a batch.
+  BatchHandler* entry_handler_ = nullptr;
+  // Takes the place of cursor_ in a replay of those. It decodes every needed column at once.
+  std::unique_ptr<IndexCursor> replay_cursor_;
   // That of the current entry.
   IndexCursor* current_cursor_ = &cursor_;
   std::vector<Value> key_values_;

@@ -7,6 +7,7 @@
 #include "sql/session/notifications/session_listener.h"
 #include "sql/session/portals/cursor_commands.h"
 #include "sql/session/prepared/statement_types.h"
+#include "sql/session/replay/session_row_replayer.h"
 #include "sql/session/replication/feed_session.h"
 #include "sql/session/report_transactions.h"
 #include "sql/session/settings/setting_commands.h"
@@ -89,7 +90,9 @@ ReplayPolicy prepare_commit(const SessionState& session) {
   if (policy == ReplayPolicy::never || forced < ForcedRetry::replay) [[likely]] {
     return policy;
   }
-  return forced == ForcedRetry::rows ? ReplayPolicy::always_with_rows : ReplayPolicy::always;
+  return forced == ForcedRetry::rounds ? ReplayPolicy::always_with_rounds
+         : forced == ForcedRetry::rows ? ReplayPolicy::always_with_rows
+                                       : ReplayPolicy::always;
 }
 
 std::string run_begin_command(SessionState& session, const PgQuery__TransactionStmt& command) {
@@ -169,8 +172,12 @@ void commit_transaction(SessionState& session) {
     uncertify_report_source(session);
     const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
                                         find_routine_lock_timeout(session));
+    SessionRowReplayer row_replayer(session);
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
-            {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {
+            {.replay_policy = prepare_commit(session),
+             .command_encoder = &session.replay_log,
+             .replay_timeout = session.monitor.get_remaining_time(),
+             .row_replayer = &row_replayer})) {
       session.replay_log.replace_output(*replay_result);
     }
   } catch (...) {

@@ -85,6 +85,16 @@ class IndexCursor {
   // may lack the columns that complete_layout does not need.
   void seek_keys(Transaction& transaction, KeyRange keys, ScanDirection direction,
                  const ScanLayout& complete_layout);
+  // Starts a point read of the entry with the stored `key`.
+  void seek_entry(Transaction& transaction, std::string_view key) {
+    begin_seek(transaction, ScanDirection::forward, {});
+    begin_key_ = key;
+    state_ = State::point_read;
+  }
+  // The stored key of the current entry.
+  [[nodiscard]] std::string_view get_entry_key() const {
+    return cursor_ ? cursor_->get_key() : std::string_view(begin_key_);
+  }
   // The keys of the range that follow the current entry. Nullopt if there is no such entry.
   [[nodiscard]] std::optional<KeyInterval> get_remaining_keys() const;
   // For a range: the bytes of the current entry.

@@ -18,6 +18,22 @@ constexpr int max_replay_resubmission_count = 16;
 // Rolled-back writes count too, because their keys stay certified.
 constexpr std::size_t min_large_key_count = 16'384;
 constexpr std::size_t max_contended_key_count = 8;
+constexpr int max_round_count = 32;
+constexpr int max_round_lock_count = 4;
+// A round of so few rows takes less time than the grant of a lock.
+constexpr std::size_t max_short_round_row_count = 256;
+// While the rounds shrink, more is staged. Other commits wait while the lock's holder sends it.
+constexpr std::size_t max_usual_inline_size = std::size_t{256} << 10U;
+
+bool is_row_conflict(const Verdict& verdict) {
+  return is_row_key(verdict.conflicting_key) && verdict.conflicting_key != lost_lock_key;
+}
+
+// The sequencer receives the whole trace, and finds no entries that have joined a range.
+bool can_send_batch(const CommandTrace& trace) {
+  return trace.find_batch() != no_command && !trace.scans_range() &&
+         trace.get_size() <= max_batch_trace_size;
+}
 
 using Access = CommandTrace::Access;
 using AccessKind = CommandTrace::AccessKind;
@@ -33,8 +49,17 @@ CommitProtocol::CommitProtocol(const Workspace& workspace, HotKeyTable& hot_keys
       valid_sequence_number_(workspace.snapshot->get_sequence_number()),
       retained_sequence_number_(valid_sequence_number_),
       staged_(staging ? std::make_unique<StagedCommit>(workspace, *staging) : nullptr),
-      batch_policy_(staging || workspace.trace.find_batch() == no_command ? ReplayPolicy::never
-                                                                          : options.replay_policy) {
+      batch_policy_(!staging && can_send_batch(workspace.trace) ? options.replay_policy
+                                                                : ReplayPolicy::never),
+      may_begin_rounds_(options.row_replayer != nullptr &&
+                        options.replay_policy != ReplayPolicy::never && options.may_lock_keys &&
+                        workspace.trace.find_batch() != no_command &&
+                        workspace.allows_revalidation && workspace.own_entries.empty() &&
+                        workspace.catalog_merger == nullptr) {
+  if (options.replay_policy >= ReplayPolicy::always_with_rows &&
+      batch_policy_ == ReplayPolicy::never && try_begin_rounds()) [[unlikely]] {
+    forced_round_count_ = 2;
+  }
   if (staging || !workspace.trace.is_enabled() ||
       workspace.writes.get_encoded_size() > max_replay_size) {
     options_.replay_policy = ReplayPolicy::never;
@@ -52,7 +77,7 @@ CommitProtocol::Action CommitProtocol::take_action() {
     if (SubmitFragments action = take_unsubmitted_fragments(); !fragments_.empty()) {
       return action;
     }
-    phase_ = Phase::submitting;
+    phase_ = has_begun_rounds_ ? Phase::revalidating : Phase::submitting;
   }
   switch (phase_) {
     case Phase::submitting: {
@@ -62,9 +87,10 @@ CommitProtocol::Action CommitProtocol::take_action() {
       return action;
     }
     case Phase::revalidating:
-      return Revalidate{};
+      return Revalidate{.is_round = has_begun_rounds_,
+                        .forced_row_step = forced_round_count_ > 0 ? forced_round_count_ + 1UL : 0};
     case Phase::locking:
-      return LockKeys{staged_->get_certified_keys()};
+      return LockKeys{get_certified_keys(), has_begun_rounds_};
     case Phase::replaying:
       return SubmitReplay{encode_replay_request()};
     case Phase::replaying_rows:
@@ -111,7 +137,9 @@ void CommitProtocol::handle_outcome(Outcome outcome) {
       handle_commit_outcome(std::move(outcome));
       break;
     case Phase::revalidating:
-      if (outcome.kind == OutcomeKind::conflict) {
+      if (has_begun_rounds_) {
+        handle_round_outcome(std::move(outcome));
+      } else if (outcome.kind == OutcomeKind::conflict) {
         handle_conflict(std::move(outcome.verdict));
       } else {
         valid_sequence_number_ = outcome.sequence_number;
@@ -142,7 +170,7 @@ CommitProtocol::Phase CommitProtocol::choose_first_phase() {
   if (staged_) {
     return Phase::staging;
   }
-  if (!workspace_.own_entries.empty()) {
+  if (!workspace_.own_entries.empty() || has_begun_rounds_) {
     return Phase::revalidating;
   }
   // Without a replay of commands, a hot key outside the rows still need not have changed.
@@ -234,6 +262,86 @@ bool CommitProtocol::select_batch_for(std::string_view key) {
       /*is_forced=*/false);
 }
 
+// A round changes the workspace, and ends its trace.
+bool CommitProtocol::try_begin_rounds() {
+  if (!std::exchange(may_begin_rounds_, false)) {
+    return false;
+  }
+  options_.replay_policy = batch_policy_ = ReplayPolicy::never;
+  return has_begun_rounds_ = true;
+}
+
+void CommitProtocol::handle_round_outcome(Outcome outcome) {
+  if (outcome.kind == OutcomeKind::conflict) {
+    // The next attempt needs a key to lock.
+    phase_ = Phase::finished;
+    if (!outcome.verdict.conflicting_key.empty()) {
+      last_conflict_ = std::move(outcome.verdict);
+    }
+  } else {
+    valid_sequence_number_ = outcome.sequence_number;
+    if (staged_) {
+      staged_->record_round();
+    }
+    phase_ = choose_phase_after_round();
+  }
+  if (phase_ == Phase::finished) {
+    finish_commit({OutcomeKind::conflict, last_entry_, last_conflict_});
+  }
+}
+
+// Under load no round is empty, so the last one follows a lock.
+CommitProtocol::Phase CommitProtocol::choose_phase_after_round() {
+  const RowReplacements& replacements = *workspace_.replacements;
+  const std::size_t row_count = replacements.replayed_row_count;
+  const bool is_shrinking = 4 * row_count < 3 * std::exchange(previous_round_row_count_, row_count);
+  const bool was_locked = std::exchange(is_round_locked_, false);
+  const bool is_forced = forced_round_count_ > 0;
+  forced_round_count_ -= is_forced ? 1 : 0;
+  if (++round_count_ > max_round_count ||
+      (!staged_ && (workspace_.writes.get_encoded_size() + replacements.log_records.size() >
+                        max_direct_mutations_size ||
+                    replacements.log_record_count > max_direct_log_record_count))) {
+    return Phase::finished;
+  }
+  if (staged_ && (staged_->get_inline_size() >
+                      (is_shrinking && !was_locked ? max_usual_inline_size : staging_threshold) ||
+                  staged_->get_inline_log_record_count() > max_direct_log_record_count ||
+                  forced_round_count_ > 0)) {
+    staged_->stage_inline_changes();
+    return Phase::staging;
+  }
+  if (forced_round_count_ > 0) {
+    return Phase::revalidating;
+  }
+  if (was_locked || is_forced || (row_count == 0 && !is_lock_due_)) {
+    return Phase::submitting;
+  }
+  if (is_shrinking && row_count > max_short_round_row_count) {
+    return Phase::revalidating;
+  }
+  is_round_locked_ = true;
+  return ++round_lock_count_ > max_round_lock_count ? Phase::finished : Phase::locking;
+}
+
+KeyIntervalSet CommitProtocol::get_certified_keys() const {
+  std::vector<KeyInterval> intervals;
+  if (staged_) {
+    intervals = staged_->get_written_keys().get_intervals();
+  } else {
+    for (auto reader = workspace_.writes.get_index().read_entries();
+         const auto entry = reader.read_next();) {
+      intervals.push_back(KeyInterval::from_read({.key = entry->key}));
+    }
+  }
+  workspace_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    if (read.kind != ReadKind::existence) {
+      intervals.push_back(KeyInterval::from_read(read));
+    }
+  });
+  return KeyIntervalSet(std::move(intervals));
+}
+
 std::string CommitProtocol::encode_replay_request() const {
   ReplayRequest request{
       .format_version = options_.command_encoder->get_replay_version(replayed_commands_),
@@ -257,6 +365,9 @@ bool CommitProtocol::is_large() const {
 }
 
 WriteSet CommitProtocol::make_direct_write_set() {
+  if (has_begun_rounds_) {
+    return workspace_.replacements->make_write_set(workspace_, valid_sequence_number_);
+  }
   if (!is_large()) {
     return workspace_.make_write_set(valid_sequence_number_);
   }
@@ -308,6 +419,14 @@ void CommitProtocol::handle_commit_outcome(Outcome outcome) {
     phase_ = Phase::revalidating;
   } else if (outcome.kind != OutcomeKind::conflict) {
     finish_commit(std::move(outcome));
+    if (has_begun_rounds_) {
+      finish_.outcome.result = workspace_.replacements->results;
+      finish_.is_replayed = true;
+    }
+  } else if (has_begun_rounds_ && is_row_conflict(outcome.verdict)) {
+    last_conflict_ = std::move(outcome.verdict);
+    is_lock_due_ = true;
+    phase_ = Phase::revalidating;
   } else if (!staged_ || outcome.verdict.conflicting_key == lost_lock_key) {
     handle_conflict(std::move(outcome.verdict));
   } else if (outcome.verdict.conflicting_key.empty()) {
@@ -349,6 +468,8 @@ void CommitProtocol::handle_conflict(Verdict verdict) {
   } else if (options_.replay_policy == ReplayPolicy::if_hot_or_conflicting &&
              replayed_commands_.empty() && select_commands(false)) {
     phase_ = Phase::replaying;
+  } else if (is_row_conflict(last_conflict_) && try_begin_rounds()) {
+    phase_ = Phase::revalidating;
   } else {
     finish_commit({OutcomeKind::conflict, last_entry_, last_conflict_});
   }

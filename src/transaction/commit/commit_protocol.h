@@ -30,6 +30,9 @@ namespace quorate {
 // A transaction with a batch can also go from `submitting` to `replaying_rows`, or start there, and
 // continues with `revalidating` if that is declined. Any other submission or replay that meets a
 // lock is followed by an AwaitLock action.
+//
+// After any other conflict of a batch, each step of `revalidating` is a round of RowRounds. The
+// changes of a large round go through `staging`, and the last round follows `locking`.
 class CommitProtocol {
  public:
   // Each of the first six is answered by one Outcome.
@@ -49,10 +52,14 @@ class CommitProtocol {
   struct Revalidate {
     // Encoded reads. Nullopt stands for all that the transaction certifies.
     std::optional<std::string> reads;
+    // It is RowRounds::run_round(), with the following argument.
+    bool is_round = false;
+    std::size_t forced_row_step = 0;
   };
   // Keeps other commits from writing `keys`. The outcome is ignored.
   struct LockKeys {
     KeyIntervalSet keys;
+    bool has_wait_budget = false;
   };
   // Waits for the lock that has prevented a commit; see VerdictKind::locked. The outcome is
   // ignored.
@@ -114,6 +121,12 @@ class CommitProtocol {
   [[nodiscard]] bool select_batch(CommandTrace::AccessPredicate is_contended, bool is_forced);
   [[nodiscard]] bool select_batch_for(std::string_view key);
 
+  [[nodiscard]] bool try_begin_rounds();
+  void handle_round_outcome(Outcome outcome);
+  [[nodiscard]] Phase choose_phase_after_round();
+  // The keys whose update makes the sequencer reject the write-set.
+  [[nodiscard]] KeyIntervalSet get_certified_keys() const;
+
   [[nodiscard]] SubmitFragments take_unsubmitted_fragments();
   void handle_fragment_outcome(OutcomeKind kind);
   void handle_commit_outcome(Outcome outcome);
@@ -154,6 +167,15 @@ class CommitProtocol {
   // As options_.replay_policy, which the limits on a replay of commands may have reset.
   ReplayPolicy batch_policy_;
   std::optional<OriginBatch> batch_;
+  bool may_begin_rounds_;
+  bool has_begun_rounds_ = false;
+  // The next round follows a lock.
+  bool is_round_locked_ = false;
+  // Of the rounds that ReplayPolicy::always_with_rows or always_with_rounds still requires.
+  int forced_round_count_ = 0;
+  int round_count_ = 0;
+  int round_lock_count_ = 0;
+  std::size_t previous_round_row_count_ = SIZE_MAX / 4;
   CommandList replayed_commands_;
   std::string encoded_commands_;
   int replay_resubmission_count_ = 0;

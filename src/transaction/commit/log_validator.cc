@@ -1,6 +1,7 @@
 #include "transaction/commit/log_validator.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -37,25 +38,35 @@ class AscendingLookup {
 
 }  // namespace
 
-LogValidator::LogValidator(const Workspace& workspace,
-                           std::shared_ptr<const Snapshot> base_snapshot)
-    : workspace_(workspace), base_snapshot_(std::move(base_snapshot)) {
+void LogValidator::index_reads() {
+  if (std::exchange(has_indexed_reads_, true)) {
+    return;
+  }
   std::vector<KeyInterval> observed;
   std::vector<KeyInterval> referenced;
-  workspace.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+  const auto add_read = [&](const CertifiedRead& read) {
     (read.kind == ReadKind::existence ? referenced : observed)
         .push_back(KeyInterval::from_read(read));
-  });
+  };
+  workspace_.reads.visit_recorded_reads(add_read);
+  if (handle_change) {
+    workspace_.query_reads.visit_recorded_reads(add_read);
+  }
   observed_ = KeyIntervalSet(std::move(observed));
   referenced_ = KeyIntervalSet(std::move(referenced));
 }
 
-std::optional<std::string_view> LogValidator::find_conflict(std::string_view mutations) const {
+std::optional<std::string_view> LogValidator::find_conflict(std::string_view mutations) {
   AscendingLookup lookup(workspace_.writes.get_index());
   for (const Mutation& mutation : MutationReader(mutations)) {
     if (mutation.kind == MutationKind::discard_range) {
       continue;
     }
+    if (handle_change) {
+      handle_change(mutation);
+      continue;
+    }
+    index_reads();
     const std::string_view key = mutation.key;
     const std::optional<WriteIndexEntry> written =
         mutations.size() < min_merge_join_size ? workspace_.writes.get_index().find_entry(key)
@@ -69,7 +80,8 @@ std::optional<std::string_view> LogValidator::find_conflict(std::string_view mut
   return std::nullopt;
 }
 
-bool LogValidator::intersects(KeyInterval interval) const {
+bool LogValidator::intersects(KeyInterval interval) {
+  index_reads();
   const KeyIntervalSet keys({std::move(interval)});
   return workspace_.writes.intersects(keys) || keys.intersects(observed_) ||
          keys.intersects(referenced_);
@@ -94,14 +106,14 @@ void LogValidator::check_fragments(std::string_view mutations) {
     if (!mutation.key.starts_with(fragment_key_prefix)) {
       return;
     }
-    if (is_fragment_independent(mutation.value)) {
+    if (!mutation.key.starts_with(own_fragment_prefix) && is_fragment_independent(mutation.value)) {
       independent_fragment_sizes_.emplace(mutation.key, mutation.value.size());
     }
   }
 }
 
 // The result is meaningful only if the fragment turns out to be a whole block.
-bool LogValidator::is_fragment_independent(std::string_view fragment) const {
+bool LogValidator::is_fragment_independent(std::string_view fragment) {
   try {
     return !find_conflict(fragment);
   } catch (const DecodeError&) {
@@ -111,10 +123,13 @@ bool LogValidator::is_fragment_independent(std::string_view fragment) const {
 
 bool LogValidator::is_commit_independent(const StagedMutations& staged) {
   std::string fragment;
-  std::uint64_t offset = 0;
-  return std::ranges::all_of(staged.blocks, [&](const StagedMutations::Block& block) {
-    const std::string key = staged.make_fragment_key(offset);
-    const std::uint64_t size = block.end_offset - std::exchange(offset, block.end_offset);
+  return std::ranges::all_of(std::views::iota(0UL, staged.blocks.size()), [&](std::size_t index) {
+    if (const std::optional<std::string_view> mutations = staged.find_inline_block(index)) {
+      return is_fragment_independent(*mutations);
+    }
+    const StagedMutations::Block& block = staged.blocks[index];
+    const std::string key = staged.make_fragment_key(staged.get_block_offset(index));
+    const std::uint64_t size = block.end_offset - staged.get_block_offset(index);
     const auto checked = independent_fragment_sizes_.extract(key);
     return (checked && checked.mapped() == size) ||
            !intersects(KeyInterval::from_keys(block.first_key, block.last_key)) ||

@@ -145,9 +145,9 @@ bool ImplicitLocks::lock_history() {
       std::ranges::all_of(history_->intervals, &KeyInterval::is_single_key);
   const int doubling_count = is_own_row_retry ? std::clamp(history_->abort_count - 1, 0, 7) : 0;
   try {
-    lock_intervals(history_->intervals, lifetime,
-                   std::min(lifetime * (1 << doubling_count), max_lifetime),
-                   history_->interval_modes, take_wait_budget());
+    lock_intervals(
+        history_->intervals, lifetime, std::min(lifetime * (1 << doubling_count), max_lifetime),
+        history_->interval_modes, requires_wait_budget() ? take_wait_budget() : Duration::zero());
   } catch (const NotPrimaryError&) {
     // It may be a stale read. A write is refused later.
     return false;
@@ -155,14 +155,27 @@ bool ImplicitLocks::lock_history() {
   return true;
 }
 
-Duration ImplicitLocks::take_wait_budget() {
+bool ImplicitLocks::requires_wait_budget() const {
   const std::vector<KeyInterval>& intervals = history_->intervals;
-  if (kind_ != AttemptKind::server_rerun ||
-      transaction_.services.channel->get_cluster_version() < ClusterVersion::v6 ||
-      (intervals.size() <= max_unbudgeted_key_count &&
-       std::ranges::all_of(intervals, &KeyInterval::is_single_key))) {
-    return Duration::zero();
+  return kind_ == AttemptKind::server_rerun &&
+         transaction_.services.channel->get_cluster_version() >= ClusterVersion::v6 &&
+         (intervals.size() > max_unbudgeted_key_count ||
+          !std::ranges::all_of(intervals, &KeyInterval::is_single_key));
+}
+
+bool ImplicitLocks::try_add_replay(const ImplicitLocks& replay) {
+  if (replay.has_unlisted_rows()) {
+    return false;
   }
+  referenced_rows_.add_rows(replay.referenced_rows_);
+  rekeyed_rows_.add_rows(replay.rekeyed_rows_);
+  if (write_cover_) {
+    write_cover_ = write_cover_->get_union(replay.compute_write_cover(), max_cover_size);
+  }
+  return true;
+}
+
+Duration ImplicitLocks::take_wait_budget() {
   constexpr int max_halving_count = 16;
   return total_wait_budget /
          (1 << std::min(++requester_.get_session().budgeted_lock_count_, max_halving_count));

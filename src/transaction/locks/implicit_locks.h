@@ -59,6 +59,12 @@ class ImplicitLocks {
                       Duration blocker_timeout, std::vector<LockMode> interval_modes = {},
                       Duration wait_budget = {});
 
+  // A `wait_budget` for that: half of what remains for this transaction's locks.
+  [[nodiscard]] Duration take_wait_budget();
+  // The commit now includes the writes and references of `replay`.
+  // Returns false if it has too many references.
+  [[nodiscard]] bool try_add_replay(const ImplicitLocks& replay);
+
   void release_retry_lock() { retry_lock_.reset(); }
 
   // The next attempt will not certify the rows that this one only reads, so it needs no lock for
@@ -84,8 +90,8 @@ class ImplicitLocks {
   // A bounded number of intervals that cover the rows read, and the written keys. Of many written
   // keys, the new ones count only if `conflicting_key` was new too.
   [[nodiscard]] std::vector<KeyInterval> cover_keys(std::string_view conflicting_key) const;
-  // For the lock of history_. Zero if it has no limit.
-  [[nodiscard]] Duration take_wait_budget();
+  // Whether the lock of history_ has a budget.
+  [[nodiscard]] bool requires_wait_budget() const;
   // Contains every written key. Precondition: the commit has begun.
   [[nodiscard]] const KeyIntervalSet& get_write_cover();
   [[nodiscard]] KeyIntervalSet compute_write_cover() const;

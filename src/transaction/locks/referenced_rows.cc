@@ -21,7 +21,7 @@ void ReferencedRows::add_row(std::string_view key, std::size_t prefix_size, bool
     return other.first_key.starts_with(key.substr(0, prefix_size));
   });
   if (span == spans_.end()) {
-    spans_.push_back({std::string(key), std::string(key)});
+    spans_.push_back({std::string(key), std::string(key), prefix_size});
   } else if (key < span->first_key) {
     span->first_key = key;
   } else if (key > span->last_key) {
@@ -42,6 +42,17 @@ void ReferencedRows::add_index_entry(std::string_view key) {
   if (!is_large() && index_entry_hashes_.insert(KeyHash(key).get_bits()).second) {
     encoded_size_ += max_tag_and_length_size + key.size();
   }
+}
+
+void ReferencedRows::add_rows(const ReferencedRows& other) {
+  for (const std::string& key : other.ordered_keys_) {
+    const Span* span = std::ranges::find_if(other.spans_, [&](const Span& candidate) {
+      return candidate.first_key <= key && key <= candidate.last_key;
+    });
+    add_row(key, span->prefix_size, !other.uncertified_keys_.contains(key));
+  }
+  // An upper bound on the size of its index entries.
+  encoded_size_ += other.index_entry_hashes_.empty() ? 0 : other.encoded_size_;
 }
 
 bool ReferencedRows::is_large() const {

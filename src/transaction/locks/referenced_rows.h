@@ -25,6 +25,9 @@ class ReferencedRows {
   // Call it before add_row() for such an entry, which takes room in the read-set too.
   void add_index_entry(std::string_view key);
 
+  // Precondition: !other.is_large().
+  void add_rows(const ReferencedRows& other);
+
   // Whether the read-set and get_uncertified_keys() may omit some of the keys.
   [[nodiscard]] bool is_large() const;
   [[nodiscard]] const std::set<std::string>& get_uncertified_keys() const {
@@ -47,6 +50,7 @@ class ReferencedRows {
   struct Span {
     std::string first_key;
     std::string last_key;
+    std::size_t prefix_size = 0;
   };
 
   absl::InlinedVector<Span, 2> spans_;

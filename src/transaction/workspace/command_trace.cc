@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 
 #include "storage/expiry_history.h"
 #include "transaction/limits.h"
@@ -28,19 +29,31 @@ void CommandTrace::end_command(bool is_replayable) {
   current_row_ = no_batch_row;
 }
 
-bool CommandTrace::try_begin_batch() {
+void CommandTrace::stop_recording() {
+  is_enabled_ = is_recording_ = false;
+  batch_command_ = no_command;
+  batch_.reset();
+  accesses_.resize(outdated_size_);
+  accesses_.shrink_to_fit();
+}
+
+bool CommandTrace::try_begin_batch(bool scans_range) {
   if (!is_recording_ || !is_in_command() || batch_command_ != no_command) {
     return false;
   }
   batch_command_ = current_command_;
-  log_record_rows_.clear();
+  batch_ = std::make_unique<Batch>(pool_, scans_range);
   return true;
 }
 
 void CommandTrace::cancel_batch() {
-  if (batch_command_ == current_command_) {
-    batch_command_ = no_command;
-    is_recording_ = is_enabled_;
+  if (batch_command_ != current_command_) {
+    return;
+  }
+  batch_command_ = no_command;
+  batch_.reset();
+  if (!is_enabled_) {
+    stop_recording();
   }
 }
 
@@ -54,20 +67,21 @@ CommandId CommandTrace::find_batch() const {
 }
 
 void CommandTrace::record_log_record(WritePosition position) {
-  if (current_row_ != no_batch_row && batch_command_ == current_command_ && is_recording_) {
+  if (current_row_ != no_batch_row && batch_command_ == current_command_ && batch_ != nullptr) {
+    auto& rows = batch_->log_record_rows;
     // A routine's handler may have rolled records back.
-    while (!log_record_rows_.empty() && log_record_rows_.back().first >= position.write_count) {
-      log_record_rows_.pop_back();
+    while (!rows.empty() && rows.back().first >= position.write_count) {
+      rows.pop_back();
     }
-    log_record_rows_.emplace_back(position.write_count, current_row_);
+    rows.emplace_back(position.write_count, current_row_);
+    ++batch_->effect_count;
   }
 }
 
 BatchRowId CommandTrace::find_log_record_row(WritePosition position) const {
-  const auto found =
-      std::ranges::lower_bound(log_record_rows_, std::pair(position.write_count, no_batch_row));
-  return found != log_record_rows_.end() && found->first == position.write_count ? found->second
-                                                                                 : no_batch_row;
+  const auto& rows = batch_->log_record_rows;
+  const auto found = std::ranges::lower_bound(rows, std::pair(position.write_count, no_batch_row));
+  return found != rows.end() && found->first == position.write_count ? found->second : no_batch_row;
 }
 
 CommandList CommandTrace::group_batch_rows(std::size_t row_count) const {
@@ -83,27 +97,35 @@ void CommandTrace::roll_back_to(TracePosition position) {
 void CommandTrace::discard_after(TracePosition position) {
   if (batch_command_ > position.command_count) {
     batch_command_ = no_command;
+    batch_.reset();
   }
   commands_.resize(position.command_count);
-  accesses_.resize(position.offset);
+  accesses_.resize(std::min<std::size_t>(position.offset, accesses_.size()));
   outdated_size_ = std::min(outdated_size_, accesses_.size());
 }
 
 void CommandTrace::append_access(AccessKind kind, const CertifiedRead& keys) {
   if (!is_row_key(keys.key)) {
     if (kind == AccessKind::write) {
-      is_enabled_ = is_recording_ = false;
+      stop_recording();
     }
     return;
   }
   accesses_.reserve(initial_capacity);
   // A cursor records its range when it closes, and later rows may use what it has read.
-  Encoder{accesses_}(current_command_, kind,
-                     keys.kind == ReadKind::range ? no_batch_row : current_row_);
+  const bool has_row = (keys.kind == ReadKind::range) == (current_row_ == input_range_row);
+  Encoder{accesses_}(current_command_, kind, has_row ? current_row_ : no_batch_row);
   append_read(accesses_, keys);
   is_enabled_ = accesses_.size() <= max_command_trace_size;
-  is_recording_ =
-      is_enabled_ || (batch_command_ != no_command && accesses_.size() <= max_batch_trace_size);
+  if (batch_ == nullptr) {
+    is_recording_ = is_enabled_;
+    return;
+  }
+  ++batch_->effect_count;
+  if (!batch_->memory.try_grow_to(accesses_.size() +
+                                  std::span(batch_->log_record_rows).size_bytes())) {
+    stop_recording();
+  }
 }
 
 bool CommandTrace::find_access(AccessPredicate predicate) const {

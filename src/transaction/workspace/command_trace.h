@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -11,11 +12,15 @@
 
 #include "certification/write_set.h"
 #include "transaction/options.h"
+#include "transaction/workspace/write_memory.h"
 
 namespace quorate {
 
 // False for the catalog, sequences and the expiry history.
 [[nodiscard]] bool is_row_key(std::string_view key);
+
+// The row of a range whose entries are the input rows of a batch.
+inline constexpr BatchRowId input_range_row = UINT32_MAX;
 
 // Which rows each command of a transaction has read and written, its own writes included. Commands
 // that share no written row are independent, so one can be replayed without the other.
@@ -32,16 +37,29 @@ class CommandTrace {
   using AccessPredicate = absl::FunctionRef<bool(const Access&)>;
 
   // Call before the first access. The trace disables itself beyond max_command_trace_size, and at a
-  // write of anything but a row.
-  void enable_recording() { is_enabled_ = is_recording_ = true; }
+  // write of anything but a row. `pool` limits the memory of a batch.
+  void enable_recording(WriteMemoryPool* pool = nullptr) {
+    pool_ = pool;
+    is_enabled_ = is_recording_ = true;
+  }
+  // Ends the batch too, and frees its memory.
+  void stop_recording();
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
-  // With a batch, it goes on recording up to max_batch_trace_size, for the replay of rows alone.
+  // With a batch, it goes on recording while it gets memory, for the replay of rows alone.
   [[nodiscard]] bool is_recording() const { return is_recording_; }
 
   // Makes the current command the transaction's batch: a statement that handles its input rows one
   // by one, so that each can be replayed without the others. Returns false if there is a batch
   // already. See journal/row-replay.md.
-  [[nodiscard]] bool try_begin_batch();
+  [[nodiscard]] bool try_begin_batch(bool scans_range);
+  // Whether the input rows of the batch are the entries of the ranges of input_range_row.
+  [[nodiscard]] bool scans_range() const { return batch_ != nullptr && batch_->scans_range; }
+  // Of the encoded accesses.
+  [[nodiscard]] std::size_t get_size() const { return accesses_.size(); }
+  // Grows with each access and log record of the batch. Precondition: it is being recorded.
+  [[nodiscard]] std::uint64_t get_batch_effect_count() const { return batch_->effect_count; }
+  // For what the layer above records about the rows.
+  [[nodiscard]] WriteMemoryPool* get_memory_pool() const { return pool_; }
   // Has no effect outside the batch's command.
   void cancel_batch();
   // The following accesses of single keys, and the log records, belong to `row`. Returns the
@@ -103,6 +121,16 @@ class CommandTrace {
     bool has_untraced_read = false;
   };
 
+  struct Batch {
+    Batch(WriteMemoryPool* pool, bool is_range_scan) : memory(pool), scans_range(is_range_scan) {}
+
+    BatchMemory memory;
+    bool scans_range;
+    std::uint64_t effect_count = 0;
+    // Ascending by the write position of the record.
+    std::vector<std::pair<std::uint32_t, BatchRowId>> log_record_rows;
+  };
+
   static bool find_encoded_access(std::string_view accesses, AccessPredicate predicate);
   void append_access(AccessKind kind, const CertifiedRead& keys);
   // For each of `member_count` commands or rows: the least one that is related to it.
@@ -114,8 +142,9 @@ class CommandTrace {
   bool is_recording_ = false;
   CommandId batch_command_ = no_command;
   BatchRowId current_row_ = no_batch_row;
-  // Ascending by the write position of the record.
-  std::vector<std::pair<std::uint32_t, BatchRowId>> log_record_rows_;
+  WriteMemoryPool* pool_ = nullptr;
+  // Not null while there is a batch_command_.
+  std::unique_ptr<Batch> batch_;
   CommandId current_command_ = no_command;
   // The command that follows the last untraced read outside any command.
   CommandId untraced_read_successor_ = no_command;

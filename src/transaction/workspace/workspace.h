@@ -18,6 +18,8 @@
 
 namespace quorate {
 
+struct RowReplacements;
+
 // What a transaction has read and written: all that its commit needs.
 struct Workspace {
   explicit Workspace(std::shared_ptr<const Snapshot> initial_snapshot)
@@ -53,6 +55,8 @@ struct Workspace {
   bool adds_rows = false;
   // For a replay, that of its first execution.
   bool has_been_read_committed = false;
+  // Null until a round has begun, after which it corrects `writes`. See RowRounds.
+  const RowReplacements* replacements = nullptr;
   WriteBuffer writes;
   CommandTrace trace;
   // The reads that the isolation level does not certify. The snapshot can move only while they

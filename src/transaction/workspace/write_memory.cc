@@ -1,5 +1,7 @@
 #include "transaction/workspace/write_memory.h"
 
+#include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include <fmt/format.h>
@@ -78,6 +80,31 @@ bool OptionalWriteMemory::try_reserve_workspace(WriteMemoryPool& pool, std::size
   size_ += size;
   pool.workspace_size += size;
   workspace_size_ += size;
+  return true;
+}
+
+BatchMemory::~BatchMemory() {
+  if (size_ > 0) {
+    const std::scoped_lock lock(pool_->mutex);
+    pool_->used_size -= size_;
+    pool_->batch_size -= size_;
+  }
+}
+
+// If used_size then exceeds the capacity, the next charge of writes waits or begins to spill.
+bool BatchMemory::try_charge_pool(std::size_t size) {
+  if (pool_ == nullptr) {
+    return true;
+  }
+  const std::scoped_lock lock(pool_->mutex);
+  const std::size_t added_size = size - size_;
+  // Its users keep 32-bit offsets.
+  if (pool_->batch_size + added_size > std::min<std::size_t>(pool_->capacity / 2, INT32_MAX)) {
+    return false;
+  }
+  pool_->used_size += added_size;
+  pool_->batch_size += added_size;
+  size_ = size;
   return true;
 }
 

@@ -17,6 +17,8 @@ struct WriteMemoryPool {
   std::size_t used_size = 0;
   // The part of used_size that try_reserve_workspace() has reserved.
   std::size_t workspace_size = 0;
+  // The part of used_size that BatchMemory has reserved.
+  std::size_t batch_size = 0;
   bool has_exempt_transaction = false;
   // For the writes of the exempt transaction. If empty, they stay in memory.
   std::filesystem::path spill_directory;
@@ -68,6 +70,28 @@ class OptionalWriteMemory {
   WriteMemoryPool* pool_ = nullptr;
   std::size_t size_ = 0;
   std::size_t workspace_size_ = 0;
+};
+
+// Memory of a pool for what a batch records about its rows, returned on destruction. It never
+// waits. All batches together get half of the pool, at the expense of writes, which can spill.
+class BatchMemory {
+ public:
+  // A null `pool` has no limit.
+  explicit BatchMemory(WriteMemoryPool* pool) : pool_(pool) {}
+  ~BatchMemory();
+  BatchMemory(const BatchMemory&) = delete;
+  BatchMemory& operator=(const BatchMemory&) = delete;
+
+  // Less than WriteMemoryCharge::step_size is not counted.
+  [[nodiscard]] bool try_grow_to(std::size_t size) {
+    return size < size_ + WriteMemoryCharge::step_size || try_charge_pool(size);
+  }
+
+ private:
+  [[nodiscard]] bool try_charge_pool(std::size_t size);
+
+  WriteMemoryPool* pool_;
+  std::size_t size_ = 0;
 };
 
 }  // namespace quorate

@@ -86,6 +86,17 @@ BATCHES = [
     f"""UPDATE accounts SET amount = {NEXT_AMOUNT}
         WHERE id BETWEEN KEY AND KEY + 60 AND amount % 3 <> 0""",
 ]
+# Each scans enough entries for the rounds on its origin.
+SCANS = [
+    f"""UPDATE accounts SET amount = {NEXT_AMOUNT}
+        WHERE (id < 30 OR id % 97 = KEY) AND amount % 3 > 0""",
+    f"""UPDATE accounts SET amount = {NEXT_AMOUNT}, branch = amount % 500
+        WHERE id <= 1500 AND (amount + TAG) % 40 = 0 RETURNING id, amount""",
+    f"""UPDATE accounts SET amount = {NEXT_AMOUNT}
+        WHERE amount BETWEEN 50 * KEY AND 50 * KEY + 1600 AND id % 30 = KEY % 30""",
+    "DELETE FROM accounts WHERE id < 2000 AND amount % 301 = KEY RETURNING id",
+]
+BATCHES += SCANS
 # Its row is never deleted. An absent one has no lock, so the block would be serial elsewhere.
 LOCKING_BLOCK = f"""BEGIN ISOLATION LEVEL READ COMMITTED;
     SELECT amount FROM accounts WHERE id = 2 * KEY FOR UPDATE;

@@ -30,6 +30,7 @@ METRIC_NAMES = {
     "replay": "quorate_replays_total",
     "rows": "quorate_replayed_rows_total",
     "final_run": "quorate_statement_retries_total",
+    "rounds": "quorate_replayed_rows_total",
 }
 FEATURES = {
     **TOPICS,
@@ -83,6 +84,8 @@ FEATURES = {
         "<UPDATE counter SET amount = amount + 1|DELETE FROM items WHERE id = KEY>",
     ],
     "batches": [
+        "UPDATE items SET amount = amount + TAG WHERE id >= KEY AND amount <> AMOUNT RETURNING id",
+        "DELETE FROM items WHERE amount < AMOUNT AND id % 2 = KEY % 2",
         "UPDATE items SET amount = amount + TAG WHERE id IN (KEY, 2, 3, 9) RETURNING id, amount",
         "UPDATE items SET amount = n FROM generate_series(1, KEY + 2) n WHERE id = n % 4",
         "DELETE FROM items WHERE id = ANY ('{KEY, 4, 5}') AND amount > AMOUNT RETURNING id",

@@ -65,13 +65,13 @@ def check_history(postgres, requests, node):
         pytest.fail("\n".join(violations[:3]), pytrace=False)
 
 
-def record_forced_history(node, seed, request_count):
+def record_forced_history(node, seed, request_count, mode="rows"):
     generator = random.Random(seed)
     kinds = generator.choices(["batch", "statement", "report"], [8, 2, 1], k=request_count)
     requests = [generate_request(generator, tag, kind) for tag, kind in enumerate(kinds)]
     # A session with a temporary table is not replayed.
     with node.open_connection() as writer, node.open_connection() as reporter:
-        writer.execute("SET quorate.force_retry = rows")
+        writer.execute(f"SET quorate.force_retry = {mode}")
         for request in requests:
             run_request(reporter if request.result_query else writer, request)
     assert all(request.results for request in requests)
@@ -79,15 +79,17 @@ def record_forced_history(node, seed, request_count):
 
 
 @pytest.mark.parametrize("seed", list_seeds(0, 1))
-def test_forced_replays_of_rows_equal_serial_execution(create_cluster, postgres, seed):
+@pytest.mark.parametrize("mode", ["rows", "rounds"])
+def test_forced_replays_of_rows_equal_serial_execution(create_cluster, postgres, mode, seed):
     cluster = create_cluster(node_count=1).initialize_cluster()
     (node,) = cluster.nodes
     create_schema(cluster)
-    requests = record_forced_history(node, seed, 15 * len(BATCHES))
+    requests = record_forced_history(node, seed, 12 * len(BATCHES), mode)
     check_history(postgres, requests, node)
     metrics = node.get_metrics()
     assert metrics["quorate_replayed_rows_total"] > 10 * len(requests)
     assert metrics["quorate_declined_replays_total"] < len(requests) / 4
+    assert metrics["quorate_transaction_retries_total"] < len(requests) / 2
 
 
 def test_checker_finds_each_kind_of_violation(create_cluster, postgres):
@@ -125,6 +127,8 @@ def test_concurrent_history_equals_its_commit_order(cluster, postgres, seed):
         while not stop_event.is_set():
             try:
                 with generator.choice(cluster.nodes).open_connection() as connection:
+                    if kind == "batch" and index % 3 == 0:
+                        connection.execute("SET quorate.force_retry = rounds")
                     while not stop_event.wait(0.1 if kind == "report" else 0.002):
                         requests.append(request := generate_request(generator, next(tags), kind))
                         run_request(connection, request)

@@ -250,7 +250,7 @@ void CompiledRequest::execute_portal() {
     Execution execution(statement.plan, portal_.parameters, context);
     row_count = send_rows(execution);
     // After a conflict, the sequencer replays only the changed rows of a batch.
-    if (row_count >= min_batch_row_count && execution.is_batch()) {
+    if (row_count >= min_batch_row_count && execution.is_batch_of_keys_or_rows()) {
       workspace_->throw_exceeded();
     }
   }

@@ -1,6 +1,7 @@
 #include "sql/session/replay/replay_log.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -32,11 +33,19 @@ std::size_t estimate_encoded_size(std::span<const Value> values) {
 }
 
 // A request has neither a preparation time nor the domains of parameters.
-bool is_encodable(const Portal& portal, std::size_t used_size) {
+bool is_encodable(const Portal& portal, std::size_t used_size,
+                  std::size_t max_size = max_replay_size) {
   const CompiledStatement& statement = *portal.statement;
   return statement.text.size() <= max_replay_size &&
-         used_size + estimate_encoded_size(portal.parameters) <= max_replay_size &&
+         used_size + estimate_encoded_size(portal.parameters) <= max_size &&
          !statement.literal_context && statement.plan->parameter_domains.empty();
+}
+
+bool is_large_batch(const Portal& portal, std::size_t used_size, const StatementContext& context) {
+  const Plan& plan = *portal.statement->plan;
+  return !context.is_in_block && plan.is_writing && plan.body != nullptr &&
+         is_encodable(portal, used_size, max_batch_parameter_size) &&
+         find_batch_plan(*plan.body).has_value();
 }
 
 }  // namespace
@@ -49,8 +58,10 @@ ReplayLog::~ReplayLog() = default;
 void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
                              absl::FunctionRef<ResultSummary()> run_query) {
   Transaction& transaction = *environment_.get_context().transaction;
+  const bool is_small = is_encodable(portal, values_.size());
   const CommandId command =
-      entries_.size() < max_entry_count && is_encodable(portal, values_.size())
+      entries_.size() < max_entry_count &&
+              (is_small || is_large_batch(portal, values_.size(), environment_.get_context()))
           ? transaction.begin_traced_command()
           : no_command;
   if (command == no_command) {
@@ -72,9 +83,10 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   }
   entry.calls_offset = values_.size();
 
+  const std::size_t max_size = max_replay_size + (is_small ? 0 : values_.size());
   bool is_replayable = false;
   const auto get_role = [this] { return get_replacing_role(environment_.get_context()); };
-  VolatileCallRecorder recorder(values_, max_replay_size, get_role);
+  VolatileCallRecorder recorder(values_, max_size, get_role);
   recorder.permits_routines = true;
   evaluation.volatile_call_handler = &recorder;
   running_entry_ = &entry;
@@ -91,10 +103,12 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   };
   entry.result = run_query();
   // A suspended portal returns the other rows of its first execution, which no replay compares.
-  is_replayable = !portal.execution && values_.size() <= max_replay_size &&
+  is_replayable = !portal.execution && values_.size() <= max_size &&
                   can_replay_statement(transaction.get_statement_effects());
-  if (const bool is_forced = entry.settings->forced_retry == ForcedRetry::rows;
-      entry.batch && entry.batch->get_row_count() < (is_forced ? 1 : min_batch_row_count)) {
+  if (const bool is_forced = entry.settings->forced_retry >= ForcedRetry::rows;
+      entry.batch &&
+      (!is_replayable || !entry.batch->is_complete() ||
+       !(is_forced ? entry.batch->get_row_count() > 0 : entry.batch->has_many_rows()))) {
     transaction.get_trace().cancel_batch();
     entry.batch.reset();
   }
@@ -113,7 +127,9 @@ void ReplayLog::record_batch(Execution& execution) {
       context.transaction->get_cluster_version() < ClusterVersion::v6) {
     return;
   }
-  running_entry_->batch = std::make_unique<BatchRecorder>(context.transaction->get_trace());
+  running_entry_->batch = std::make_unique<BatchRecorder>(
+      context.transaction->get_trace(),
+      running_entry_->calls_offset - running_entry_->parameters_offset);
   BatchRecorder* batch = running_entry_->batch.get();
   running_recorder_->observe_call = [batch](std::string_view record) {
     batch->record_volatile_call(record);
@@ -153,18 +169,30 @@ std::optional<std::string> ReplayLog::encode_commands(const CommandList& command
                         std::max(untraced_reader, transaction.find_last_outdated_reader(commands)));
 }
 
-std::optional<EncodedBatch> ReplayLog::encode_batch(CommandId command) {
+BatchRecorder* ReplayLog::encode_batch_command(CommandId command, std::string& encoded) {
   const auto entry = std::ranges::find(entries_, command, &Entry::command);
   if (entry == entries_.end() || !entry->batch ||
       entry->output_begin < channel_.get_flushed_position()) {
+    return nullptr;
+  }
+  std::optional<std::string> statement = encode_entries({command}, command, /*is_batch=*/true);
+  if (!statement) {
+    return nullptr;
+  }
+  encoded = *std::move(statement) + encode(entry->batch->get_plan_digest());
+  return entry->batch.get();
+}
+
+std::optional<EncodedBatch> ReplayLog::encode_batch(CommandId command) {
+  EncodedBatch encoded;
+  const BatchRecorder* batch = encode_batch_command(command, encoded.command);
+  if (batch == nullptr || !batch->fits_in_request()) {
     return std::nullopt;
   }
-  std::optional<std::string> encoded = encode_entries({command}, command, /*is_batch=*/true);
-  if (!encoded) {
-    return std::nullopt;
-  }
-  Encoder{*encoded}(entry->batch->get_plan_digest());
-  return EncodedBatch{*std::move(encoded), entry->batch->encode_rows()};
+  std::vector<BatchRowId> rows(batch->get_row_count());
+  std::iota(rows.begin(), rows.end(), 1);
+  encoded.row_inputs = batch->encode_rows(rows);
+  return encoded;
 }
 
 std::string ReplayLog::encode_settings(const Settings& settings) const {

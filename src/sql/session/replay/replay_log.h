@@ -49,6 +49,9 @@ class ReplayLog final : public CommandEncoder {
   std::optional<std::string> encode_commands(const CommandList& commands) override;
   [[nodiscard]] ClusterVersion get_replay_version(const CommandList& commands) const override;
   std::optional<EncodedBatch> encode_batch(CommandId command) override;
+  // Returns the recorder of the batch `command`, or null if its rows cannot be replayed. Assigns
+  // EncodedBatch::command.
+  [[nodiscard]] BatchRecorder* encode_batch_command(CommandId command, std::string& encoded);
   // Its result must come out the same, even if the client has not received it.
   std::optional<std::string> encode_with_result(CommandId command) {
     return encode_entries({command}, command + 1);

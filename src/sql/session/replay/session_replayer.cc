@@ -13,7 +13,7 @@ bool SessionReplayer::replay_command(Transaction& replay, CommandId command) {
     return false;
   }
   const std::optional<std::string> encoded = session_.replay_log.encode_with_result(command);
-  return encoded && run_commands(replay, *encoded);
+  return encoded && run_commands(replay, *encoded).has_value();
 }
 
 StatementRerun SessionReplayer::make_update_rerun(const Portal& portal) {
@@ -22,11 +22,12 @@ StatementRerun SessionReplayer::make_update_rerun(const Portal& portal) {
     return nullptr;
   }
   return [this, commands = *std::move(encoded)](Transaction& replay) {
-    return run_commands(replay, commands);
+    return run_commands(replay, commands).has_value();
   };
 }
 
-bool SessionReplayer::run_commands(Transaction& replay, std::string_view encoded_commands) {
+std::optional<std::string> SessionReplayer::run_commands(Transaction& replay,
+                                                         std::string_view encoded_commands) {
   bool is_interrupted = false;
   const auto check_budget = [&] {
     check_time_slice();
@@ -36,13 +37,12 @@ bool SessionReplayer::run_commands(Transaction& replay, std::string_view encoded
   };
   try {
     return StatementReplayer(session_.environment.get_engine())
-        .execute_commands(replay, encoded_commands, latest_cluster_version, check_budget)
-        .has_value();
+        .execute_commands(replay, encoded_commands, latest_cluster_version, check_budget);
   } catch (const std::exception&) {
     if (is_interrupted) {
       throw;
     }
-    return false;
+    return std::nullopt;
   }
 }
 

@@ -17,9 +17,11 @@ class SessionReplayer final : public LocalReplayer {
   // For a running UPDATE that has changed one row. Null if it cannot run again.
   [[nodiscard]] StatementRerun make_update_rerun(const Portal& portal);
 
- private:
-  [[nodiscard]] bool run_commands(Transaction& replay, std::string_view encoded_commands);
+  // As ReplayExecutor::execute_commands(), on this node. Throws only the client's interruption.
+  [[nodiscard]] std::optional<std::string> run_commands(Transaction& replay,
+                                                        std::string_view encoded_commands);
 
+ private:
   Session::State& session_;
 };
 

@@ -24,7 +24,7 @@ constexpr std::string_view isolation_levels =
     "serializable|repeatable read|read committed|read uncommitted";
 // In the order of ForcedRetry.
 constexpr std::string_view forced_retries =
-    "off|validation|refresh|statement|transaction|replay|final_run|rows";
+    "off|validation|refresh|statement|transaction|replay|final_run|rows|rounds";
 constexpr std::string_view no_effect = "Accepted for compatibility; has no effect.";
 
 template <auto field>

@@ -28,7 +28,8 @@ enum class ForcedRetry : std::uint8_t {
   transaction,
   replay,
   final_run,
-  rows
+  rows,
+  rounds
 };
 
 // quorate.request_compilation. With `force`, earlier abandoned attempts do not matter.
