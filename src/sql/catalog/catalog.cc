@@ -5,6 +5,7 @@
 
 #include "common/codec.h"
 #include "sql/catalog/database.h"
+#include "sql/catalog/definition_keys.h"
 #include "sql/catalog/domain.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/temporary_schema.h"
@@ -118,11 +119,20 @@ void Catalog::repeat_reads(std::span<const std::string> keys) const {
 }
 
 void Catalog::report_descriptor_read(Oid oid) const {
-  if (observer_ != nullptr) {
-    // An OID that is not yet allocated may become that of an index, which has no key.
-    observer_->record_read(
-        make_descriptor_key(oid < contents_->header.next_oid ? oid : catalog_header_oid));
+  if (observer_ == nullptr) {
+    return;
   }
+  const auto find_unreported = [this](Oid relation_oid) -> const Relation* {
+    const auto* relation = contents_->relations.find_value(relation_oid);
+    return relation != nullptr ? relation->get() : nullptr;
+  };
+  if (const Relation* relation = find_unreported(oid);
+      relation != nullptr && has_separate_definition_key(*relation, find_unreported)) [[unlikely]] {
+    return observer_->record_read(make_separate_definition_key(oid));
+  }
+  // An OID that is not yet allocated may become that of an index, which has no key.
+  observer_->record_read(
+      make_descriptor_key(oid < contents_->header.next_oid ? oid : catalog_header_oid));
 }
 
 const Catalog::Contents& Catalog::read_all_contents() const {

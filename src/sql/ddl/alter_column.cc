@@ -14,6 +14,7 @@
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/ddl/type_widening.h"
 #include "sql/expression/expression.h"
 #include "sql/schema_change/existing_rows.h"
 #include "sql/schema_change/online_change.h"
@@ -31,23 +32,6 @@ namespace {
                                      std::string_view condition) {
   throw_sql_error(sqlstate, R"(column "{}" of relation "{}" {})", table.columns[column].name,
                   table.name, condition);
-}
-
-// Whether every stored value of `source` is already a valid value of `target`.
-bool preserves_stored_values(Type source, Type target) {
-  // A CHECK constraint can depend on the collation.
-  if ((target.domain_oid != 0 && target.domain_oid != source.domain_oid) ||
-      target.collation != source.collation) {
-    return false;
-  }
-  const auto is_text = [](Type type) { return type.is(types::text) || type.is(types::varchar); };
-  if (is_integer_type(source) && is_integer_type(target)) {
-    return get_type_length(source) <= get_type_length(target);
-  }
-  if (is_text(source) && is_text(target)) {
-    return target.typmod < 0 || (source.typmod >= 0 && source.typmod <= target.typmod);
-  }
-  return source.is(target) && (target.typmod < 0 || target.typmod == source.typmod);
 }
 
 ResolvedPtr analyze_conversion(DdlContext& ddl, const Relation& table, ColumnIndex index, Type type,
@@ -79,32 +63,13 @@ ResolvedPtr convert_default(ResolvedPtr value, Type type, StatementContext& cont
   return Coercer(context, options).coerce_argument(value, type, "DEFAULT");
 }
 
-// `adapted` is `original` after a change of a column's type that keeps its values.
-bool may_change_result(const ResolvedExpression& original, const ResolvedExpression& adapted) {
-  // These have one result at every width at which they do not fail.
-  constexpr std::array arithmetic_names = {"+", "-", "*", "/", "%", "abs"};
-  return contains_node(adapted, [&](const ResolvedExpression& node, std::size_t /*depth*/) {
-    if (node.call == nullptr) {
-      return false;
-    }
-    const FunctionDefinition& overload = node.get_overload();
-    if (overload.routine_oid != 0) {
-      return true;
-    }
-    const auto is_same_call = [&](const ResolvedExpression& other, std::size_t /*depth*/) {
-      return other.call != nullptr && &other.get_overload() == &overload;
-    };
-    return !overload.comparison && std::ranges::count(arithmetic_names, overload.name) == 0 &&
-           (std::ranges::count(overload.parameter_types, TypeCategory::pseudo, get_type_category) >
-                0 ||
-            !contains_node(original, is_same_call));
-  });
-}
-
 // For a change of types without a rewrite.
 void revalidate_checks(DdlContext& ddl, const Relation& old_table,
                        std::span<const ColumnIndex> indexes) {
   const Relation& table = ddl.catalog.get_relation(old_table.oid);
+  if (!changes_base_type(old_table, table, indexes)) {
+    return;
+  }
   for (const Constraint& check : table.constraints) {
     if (check.kind != ConstraintKind::check || !have_common_column(check.columns, indexes) ||
         (!check.is_validated && check.pending_validation == PendingValidation::none)) {
@@ -127,10 +92,16 @@ void revalidate_checks(DdlContext& ddl, const Relation& old_table,
   }
 }
 
-// Resolves the expressions that involve the retyped `columns` of `table` again. Returns whether an
-// index expression is among them, or the order of an index changes.
-bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& table,
-                       std::span<const ColumnIndex> columns) {
+enum class IndexEffect : std::uint8_t {
+  none,
+  // The entries stay valid if the values of the columns do.
+  adapted_expression,
+  changed_entries
+};
+
+// Resolves the expressions that involve the retyped `columns` of `table` again.
+IndexEffect adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& table,
+                              std::span<const ColumnIndex> columns) {
   // Returns null if the definition stays as it is.
   const auto adapt_expression = [&](StoredDefinition& definition, std::optional<Type> old_type,
                                     std::optional<Type> type) -> ResolvedPtr {
@@ -150,14 +121,22 @@ bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& tab
     definition = store_expression(*adapted, table, ddl.context);
     return adapted;
   };
-  bool is_indexed = false;
+  IndexEffect effect = IndexEffect::none;
   const auto adapt_index_definition = [&](StoredDefinition& definition, std::optional<Type> type) {
+    const StoredDefinition original = definition;
     ResolvedPtr adapted = adapt_expression(definition, type, type);
-    if (adapted != nullptr && !is_immutable(*adapted, table, ddl.context)) {
+    if (adapted == nullptr) {
+      return adapted;
+    }
+    if (!is_immutable(*adapted, table, ddl.context)) {
       throw_sql_error(SqlState::invalid_object_definition,
                       "functions in index expression must be marked IMMUTABLE");
     }
-    is_indexed |= adapted != nullptr;
+    const bool is_changed =
+        changes_base_type(old_table, table, columns) &&
+        may_change_result(*load_expression(original, old_table, type, ddl.context), *adapted);
+    effect = std::max(effect,
+                      is_changed ? IndexEffect::changed_entries : IndexEffect::adapted_expression);
     return adapted;
   };
   for (const ColumnIndex index : columns) {
@@ -173,27 +152,20 @@ bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& tab
         const CollationId old_collation = get_key_collation(key.type, table, ddl.context);
         key.follow_column_type(old_table.columns[*key.column].type,
                                table.columns[*key.column].type);
-        is_indexed |= get_key_collation(key.type, table, ddl.context) != old_collation;
+        if (get_key_collation(key.type, table, ddl.context) != old_collation) {
+          effect = IndexEffect::changed_entries;
+        }
       } else if (const ResolvedPtr adapted = adapt_index_definition(key.expression, std::nullopt)) {
+        if (!have_same_key_encoding(key.type, adapted->type)) {
+          effect = IndexEffect::changed_entries;
+        }
         key.type = adapted->type;
       }
       require_indexable_key(index, key, ddl.context);
     }
     adapt_index_definition(index.predicate, types::boolean);
   }
-  return is_indexed;
-}
-
-// Until the rewrite is complete, rows are checked with both the old and the new type.
-bool try_retype_online(DdlContext& ddl, Relation table, const Relation& new_table,
-                       ColumnIndex index, const ResolvedExpression& conversion) {
-  for (const Constraint& constraint : table.constraints) {
-    const StoredDefinition& adapted = new_table.find_constraint(constraint.oid)->check_expression;
-    if (adapted != constraint.check_expression) {
-      table.rewritten_checks.emplace(constraint.oid, adapted);
-    }
-  }
-  return try_rewrite_column_online(ddl, table, index, new_table.columns[index], conversion);
+  return effect;
 }
 
 Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
@@ -272,24 +244,25 @@ std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
   return clauses;
 }
 
-struct RetypedColumns {
-  Oid table_oid = 0;
+// The TYPE commands of a statement, for one table.
+struct TypeChange {
+  const Relation* old_table = nullptr;
+  Relation new_table;
   std::vector<ColumnIndex> indexes;
-  bool have_values_changed = false;
-};
-
-// Nullopt if the change runs online.
-std::optional<RetypedColumns> retype_columns(
-    DdlContext& ddl, const Relation& original_table,
-    std::span<const PgQuery__AlterTableCmd* const> commands) {
-  const Relation& table = ddl.catalog.get_relation(original_table.oid);
-  Relation new_table = table;
-  std::vector<ColumnIndex> indexes;
+  // For each of `indexes`.
   ResolvedList conversions;
   bool needs_rewrite = false;
+  bool allows_mirror = true;
+};
+
+TypeChange analyze_type_change(DdlContext& ddl, const Relation& original_table,
+                               std::span<const PgQuery__AlterTableCmd* const> commands) {
+  const Relation& table = ddl.catalog.get_relation(original_table.oid);
+  TypeChange change{&table, table};
+  Relation& new_table = change.new_table;
   for (const PgQuery__AlterTableCmd* command : commands) {
     const PgQuery__ColumnDef& definition = *command->def->column_def;
-    const ColumnIndex index = indexes.emplace_back(resolve_column(table, command->name));
+    const ColumnIndex index = change.indexes.emplace_back(resolve_column(table, command->name));
     const Type old_type = table.columns[index].type;
     if (new_table.columns[index].type != old_type) {
       throw_sql_error(SqlState::feature_not_supported, "cannot alter type of column \"{}\" twice",
@@ -299,36 +272,70 @@ std::optional<RetypedColumns> retype_columns(
         resolve_new_type(ddl, table, index, definition);
     new_table.columns[index].storage =
         table.columns[index].storage.with_mode(ColumnStorage::Mode::type_default);
-    conversions.push_back(
+    const ResolvedExpression& conversion = *change.conversions.emplace_back(
         analyze_conversion(ddl, original_table, index, type, definition.raw_default));
     require_retypable_column(ddl, table, index, type);
-    if (is_present(definition.raw_default) ||
-        !(preserves_stored_values(old_type, type) ||
-          (is_integer_type(old_type) && is_integer_type(type)))) {
+    const bool has_expression =
+        is_present(definition.raw_default) && !is_widened_column(conversion, index);
+    const bool is_widening = !has_expression && preserves_stored_values(old_type, type);
+    if (!is_widening && (has_expression || !is_integer_type(old_type) || !is_integer_type(type))) {
       require_unpublished_table(ddl, table, "converting a column");
     }
-    needs_rewrite |= is_present(definition.raw_default) || !preserves_stored_values(old_type, type);
+    change.needs_rewrite |= !is_widening;
+    change.allows_mirror &= !table.columns[index].is_identity();
   }
+  const IndexEffect effect = adapt_expressions(ddl, table, new_table, change.indexes);
+  change.needs_rewrite |= effect == IndexEffect::changed_entries;
+  change.allows_mirror &=
+      effect == IndexEffect::none &&
+      std::ranges::count(table.constraints, ConstraintKind::exclusion, &Constraint::kind) == 0;
+  return change;
+}
+
+// Until the rewrite is complete, rows are checked with both the old and the new type.
+bool try_retype_online(DdlContext& ddl, std::span<const Relation* const> original_tables,
+                       std::span<const PgQuery__AlterTableCmd* const> commands) {
+  std::vector<ColumnRewriteRequest> requests;
+  for (const Relation* original_table : original_tables) {
+    ddl.check_limits();
+    const TypeChange change = analyze_type_change(ddl, *original_table, commands);
+    if (!change.needs_rewrite || !change.allows_mirror) {
+      return false;
+    }
+    // A statement that may run online has one command.
+    const ColumnIndex index = change.indexes[0];
+    Relation table = *change.old_table;
+    for (const Constraint& constraint : table.constraints) {
+      const StoredDefinition& adapted =
+          change.new_table.find_constraint(constraint.oid)->check_expression;
+      if (adapted != constraint.check_expression) {
+        table.rewritten_checks.emplace(constraint.oid, adapted);
+      }
+    }
+    requests.push_back(
+        {std::move(table), index, change.new_table.columns[index], change.conversions[0]});
+  }
+  return try_rewrite_column_online(ddl, requests);
+}
+
+struct RetypedColumns {
+  Oid table_oid = 0;
+  std::vector<ColumnIndex> indexes;
+  bool have_values_changed = false;
+};
+
+RetypedColumns retype_columns(DdlContext& ddl, const Relation& original_table,
+                              std::span<const PgQuery__AlterTableCmd* const> commands) {
+  TypeChange change = analyze_type_change(ddl, original_table, commands);
+  const std::vector<ColumnIndex>& indexes = change.indexes;
   for (const ColumnIndex index : indexes) {
-    if (const Column& column = new_table.columns[index]; column.is_identity()) {
+    if (const Column& column = change.new_table.columns[index]; column.is_identity()) {
       alter_sequence_options(ddl, get_identity_sequence_oid(column, ddl.catalog), {}, column.type);
-      ddl.allows_online_change = false;
     }
   }
-  if (adapt_expressions(ddl, table, new_table, indexes)) {
-    needs_rewrite = true;
-    ddl.allows_online_change = false;
-  }
-  ddl.allows_online_change &=
-      std::ranges::count(table.constraints, ConstraintKind::exclusion, &Constraint::kind) == 0;
-  // A statement that may run online has one command.
-  if (needs_rewrite && ddl.allows_online_change &&
-      try_retype_online(ddl, table, new_table, indexes[0], *conversions[0])) {
-    return std::nullopt;
-  }
-  if (needs_rewrite) {
+  if (change.needs_rewrite) {
     std::vector<StandaloneExpression> new_values;
-    for (const ResolvedPtr& conversion : conversions) {
+    for (const ResolvedPtr& conversion : change.conversions) {
       new_values.push_back(lower_standalone_expression(*conversion, &original_table, ddl.context));
     }
     const auto convert_row = [&](std::span<const Value> old_row, std::span<Value> new_row) {
@@ -337,13 +344,13 @@ std::optional<RetypedColumns> retype_columns(
       }
     };
     // The transaction still reads the original storage, even if a drop has replaced it.
-    rewrite_table(ddl.editor, ddl.context, original_table, std::move(new_table), indexes,
+    rewrite_table(ddl.editor, ddl.context, original_table, std::move(change.new_table), indexes,
                   convert_row);
   } else {
-    ddl.editor.put_descriptor(std::move(new_table));
-    revalidate_checks(ddl, table, indexes);
+    ddl.editor.put_descriptor(std::move(change.new_table));
+    revalidate_checks(ddl, *change.old_table, indexes);
   }
-  return RetypedColumns{table.oid, std::move(indexes), needs_rewrite};
+  return {original_table.oid, indexes, change.needs_rewrite};
 }
 
 }  // namespace
@@ -395,7 +402,8 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
       if (expression.volatility == Volatility::volatile_call) {
         require_unpublished_table(ddl, table, "a volatile default for a new column");
       }
-      if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
+      const ColumnRewriteRequest request{old_table, index, column, definition};
+      if (try_rewrite_column_online(ddl, {&request, 1})) {
         return;
       }
       const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
@@ -435,11 +443,13 @@ void add_columns(DdlContext& ddl, Oid table_oid,
 
 void alter_column_types(DdlContext& ddl, std::span<const Relation* const> original_tables,
                         std::span<const PgQuery__AlterTableCmd* const> commands) {
+  if (ddl.allows_online_change && try_retype_online(ddl, original_tables, commands)) {
+    return;
+  }
+  ddl.allows_online_change = false;
   std::vector<RetypedColumns> changes;
   for (const Relation* table : original_tables) {
-    if (std::optional<RetypedColumns> change = retype_columns(ddl, *table, commands)) {
-      changes.push_back(*std::move(change));
-    }
+    changes.push_back(retype_columns(ddl, *table, commands));
   }
   // A foreign key of a partitioned table reads all its partitions.
   for (const auto& [table_oid, indexes, have_values_changed] : changes) {

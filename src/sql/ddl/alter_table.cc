@@ -158,6 +158,16 @@ void check_partitioned_table_command(const Relation& table, const Command& comma
   }
 }
 
+bool has_online_form_for_partitions(const Command& command, bool is_only) {
+  if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint) {
+    const PgQuery__ConstrType type = command.def->constraint->contype;
+    return !is_only && (type == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY ||
+                        type == PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE);
+  }
+  return command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType ||
+         command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition;
+}
+
 [[noreturn]] void throw_unsupported_command(const Command& command, std::string_view object_name) {
   const std::string_view name =
       protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
@@ -327,7 +337,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   }
   ddl.allows_online_change &=
       !named->partitioning ||
-      commands.begin()->second->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition;
+      has_online_form_for_partitions(*commands.begin()->second, statement.relation->inh == 0);
 
   // A failed online validation undoes only its own subcommand.
   ddl.allows_online_change &= commands.size() == 1;

@@ -4,6 +4,7 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
+#include "sql/catalog/definition_keys.h"
 #include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/schema_service.h"
 #include "sql/catalog/schema_session.h"
@@ -14,6 +15,7 @@
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_keys.h"
+#include "sql/types/scoped_assignment.h"
 #include "storage/expiry_history.h"
 #include "transaction/catalog_merge.h"
 #include "transaction/locks/transaction_locks.h"
@@ -171,8 +173,8 @@ bool has_new_user_typed_field(const Relation& old_relation, const Relation& rela
 void declare_uncommitted_identifiers(TransactionLocks& locks, const Relation& table,
                                      const CatalogHeader& old_header) {
   if (table.oid >= old_header.next_oid) {
-    for (const auto make_key :
-         {make_table_key, make_referenced_table_key, make_row_lock_table_key}) {
+    for (const auto make_key : {make_table_key, make_referenced_table_key, make_row_lock_table_key,
+                                make_partition_list_key}) {
       locks.add_uncommitted_prefix(make_key(table.oid));
     }
   }
@@ -194,6 +196,15 @@ SessionMerger* select_merger(const StatementContext& context, bool prefers_merge
 }
 
 }  // namespace
+
+void require_no_column_rewrite(const Relation& table) {
+  if (table.column_rewrite) {
+    throw SqlError(SqlState::lock_not_available,
+                   fmt::format("could not obtain lock on relation \"{}\"", table.name))
+        .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
+                                 table.column_rewrite->column.name));
+  }
+}
 
 CatalogEditor::CatalogEditor(StatementContext& context, bool prefers_merge)
     : context_(context),
@@ -281,13 +292,10 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
       separate_new_columns(*relation, catalog_->find_relation(relation->oid));
     }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
-      if (old_relation->column_rewrite && relation->column_rewrite &&
+      if (old_relation->column_rewrite && relation->column_rewrite && !allows_column_rewrite_ &&
           !only_loses_referencing_tables(*old_relation, *relation) &&
           !only_suspends_expiry(*old_relation, *relation)) {
-        throw SqlError(SqlState::lock_not_available,
-                       fmt::format("could not obtain lock on relation \"{}\"", relation->name))
-            .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
-                                     old_relation->column_rewrite->column.name));
+        require_no_column_rewrite(*old_relation);
       }
       SchemaSession::from_context(context_).savepoint_state.type_change_count +=
           has_new_user_typed_field(*old_relation, *relation) ? 1 : 0;
@@ -324,6 +332,20 @@ const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Rel
   edit(relation);
   put_descriptor(std::move(relation));
   return catalog_->get_relation(oid);
+}
+
+void CatalogEditor::edit_partition_list(Oid oid, absl::FunctionRef<void(Relation&)> edit) {
+  const bool is_redefined = changed_oids_.contains(oid) && !relisted_oids_.contains(oid);
+  const ScopedAssignment allowed(allows_column_rewrite_, true);
+  edit_relation(oid, edit);
+  if (!is_redefined) {
+    relisted_oids_.insert(oid);
+  }
+}
+
+void CatalogEditor::invalidate_definition(Oid oid) {
+  const ScopedAssignment allowed(allows_column_rewrite_, true);
+  edit_relation(oid, [](Relation&) {});
 }
 
 void CatalogEditor::change_ttl(const Relation& table, TtlChange change) {
@@ -369,6 +391,7 @@ void CatalogEditor::finish() {
       pin_zones_of_new_storage(context_, *relation, old_catalog_.find_relation(oid));
     }
     write_name_keys(oid);
+    write_definition_key(oid);
   }
   merge.validate_statement_changes();
   SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(
@@ -406,6 +429,17 @@ void CatalogEditor::write_name_keys(Oid oid) {
   }
 }
 
+void CatalogEditor::write_definition_key(Oid oid) {
+  const bool had_key = has_separate_definition_key(old_catalog_, oid);
+  if (!has_separate_definition_key(*catalog_, oid)) {
+    if (had_key) {
+      context_.transaction->remove(make_separate_definition_key(oid));
+    }
+  } else if (!had_key || !relisted_oids_.contains(oid)) {
+    context_.transaction->put(make_separate_definition_key(oid), encode(header_.version));
+  }
+}
+
 void CatalogEditor::check_memory_size() const {
   // TRUNCATE may lengthen an identifier, and must not be refused.
   constexpr std::size_t max_ignored_growth = 64;
@@ -419,6 +453,7 @@ void CatalogEditor::check_memory_size() const {
 
 void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
   changed_oids_.insert(oid);
+  relisted_oids_.erase(oid);
   if (merger_ != nullptr) {
     record_read(make_descriptor_key(oid));
   }

@@ -13,6 +13,9 @@ namespace quorate::sql {
 
 class DependencyGraph;
 
+// Throws 55P03 while a column of `table` is being rewritten.
+void require_no_column_rewrite(const Relation& table);
+
 // Changes the catalog within context.transaction. Each change is visible in context.catalog at
 // once. A replaced or removed descriptor stays valid as long as the editor.
 class CatalogEditor final : private CatalogObserver {
@@ -30,6 +33,8 @@ class CatalogEditor final : private CatalogObserver {
   // As it was when the editor was created.
   [[nodiscard]] const Catalog& get_old_catalog() const { return old_catalog_; }
   [[nodiscard]] const std::set<Oid>& get_changed_oids() const { return changed_oids_; }
+  // Those of them that only edit_partition_list() has changed.
+  [[nodiscard]] const std::set<Oid>& get_relisted_oids() const { return relisted_oids_; }
   // Of the old catalog.
   [[nodiscard]] const DependencyGraph& get_dependency_graph();
 
@@ -47,6 +52,12 @@ class CatalogEditor final : private CatalogObserver {
   // Applies `edit` to a copy of the relation, stores the copy and returns it.
   const Relation& edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit);
 
+  // The same for an `edit` of only the partitions of a table, or of the partitions among its
+  // referencing tables. It aborts only those who depend on these lists (definition_keys.h).
+  void edit_partition_list(Oid oid, absl::FunctionRef<void(Relation&)> edit);
+  // Aborts those who depend on the table, as a change of it does.
+  void invalidate_definition(Oid oid);
+
   // Applies `change` to the rows and index entries of the table, whose descriptor the caller edits.
   void change_ttl(const Relation& table, TtlChange change);
 
@@ -63,6 +74,7 @@ class CatalogEditor final : private CatalogObserver {
   void update_copies();
   void keep_snapshot_if_permanent(Oid oid);
   void write_name_keys(Oid oid);
+  void write_definition_key(Oid oid);
   void check_memory_size() const;
   void retire_descriptor(Oid oid, const Relation* replacement);
 
@@ -79,6 +91,9 @@ class CatalogEditor final : private CatalogObserver {
   CatalogHeader header_;
   std::vector<std::shared_ptr<const void>> retired_descriptors_;
   std::set<Oid> changed_oids_;
+  std::set<Oid> relisted_oids_;
+  // Set during an edit on which no column rewrite depends.
+  bool allows_column_rewrite_ = false;
   bool has_changed_rules_ = false;
   std::shared_ptr<const DependencyGraph> dependency_graph_;
 };

@@ -6,6 +6,7 @@
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/schema_change/online_change.h"
+#include "sql/table/foreign_keys.h"
 #include "sql/table/partitions.h"
 
 namespace quorate::sql {
@@ -280,13 +281,25 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
     throw_sql_error(SqlState::invalid_foreign_key,
                     "a partition of table \"{}\" lacks the referenced index", parent.name);
   }
-  add_referencing_table(ddl, parent.oid, table.oid);
+  add_referencing_table(ddl, table.oid, constraint);
   add_checked_constraint(ddl, table.oid, std::move(constraint),
                          syntax.skip_validation != 0 || clause.holds_for_existing_rows);
   if (clause.holds_for_existing_rows) {
     ddl.editor.edit_relation(
         table.oid, [](Relation& edited) { edited.constraints.back().is_validated = true; });
   }
+}
+
+// If so, whoever removes a value of that key certifies the list of the referencing tables.
+bool is_key_referenced_by_partition(DdlContext& ddl, const Constraint& foreign_key) {
+  const Catalog& catalog = ddl.editor.get_old_catalog();
+  const Relation* parent = catalog.find_relation(foreign_key.referenced_table_oid);
+  return parent != nullptr &&
+         std::ranges::any_of(list_incoming_foreign_keys(catalog, *parent),
+                             [&](const ForeignKey& other) {
+                               return other.constraint->parent_oid != 0 &&
+                                      other.constraint->index_oid == foreign_key.index_oid;
+                             });
 }
 
 // DISABLE TRIGGER ALL affects only the keys that the table had then.
@@ -310,13 +323,18 @@ ConstraintClause make_table_constraint_clause(const PgQuery__Constraint& syntax)
           .is_initially_deferred = syntax.initdeferred != 0};
 }
 
-void add_referencing_table(DdlContext& ddl, Oid parent_oid, Oid child_oid) {
-  // Rewriting the parent's descriptor aborts its writers that do not know the constraint yet.
-  ddl.editor.edit_relation(parent_oid, [&](Relation& edited) {
+void add_referencing_table(DdlContext& ddl, Oid child_oid, const Constraint& foreign_key) {
+  const auto add_child = [&](Relation& edited) {
     if (std::ranges::count(edited.referencing_table_oids, child_oid) == 0) {
       edited.referencing_table_oids.push_back(child_oid);
     }
-  });
+  };
+  // Rewriting the parent's descriptor aborts its writers that do not know the constraint yet.
+  if (foreign_key.parent_oid != 0 && is_key_referenced_by_partition(ddl, foreign_key)) {
+    ddl.editor.edit_partition_list(foreign_key.referenced_table_oid, add_child);
+  } else {
+    ddl.editor.edit_relation(foreign_key.referenced_table_oid, add_child);
+  }
 }
 
 void require_unused_constraint_name(const Relation& table, std::string_view name) {

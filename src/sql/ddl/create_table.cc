@@ -53,7 +53,8 @@ class TableCreator {
     if (partition_key != nullptr) {
       set_partition_key(ddl_, table_.oid, *partition_key);
     }
-    if (const Constraint* key = parent != nullptr ? parent->find_primary_key() : nullptr) {
+    if (const Constraint* key = parent != nullptr ? parent->find_primary_key() : nullptr;
+        key != nullptr && !parent->has_pending_primary_key()) {
       inherit_index(ddl_, *parent, *parent->find_index(key->index_oid), table_.oid);
     }
     remove_redundant_unique_clauses();

@@ -90,19 +90,23 @@ void erase_index(Relation& table, Oid index_oid) {
 }
 
 void erase_constraint(CatalogEditor& editor, Oid table_oid, Oid constraint_oid) {
-  const Oid parent_oid = editor.get_catalog()
-                             .get_relation(table_oid)
-                             .find_constraint(constraint_oid)
-                             ->referenced_table_oid;
+  const Constraint& erased =
+      *editor.get_catalog().get_relation(table_oid).find_constraint(constraint_oid);
+  const Oid parent_oid = erased.referenced_table_oid;
   const Relation& table = editor.edit_relation(table_oid, [&](Relation& edited) {
     std::erase_if(edited.constraints,
                   [&](const Constraint& constraint) { return constraint.oid == constraint_oid; });
   });
   if (parent_oid != 0 &&
       std::ranges::count(table.constraints, parent_oid, &Constraint::referenced_table_oid) == 0) {
-    editor.edit_relation(parent_oid, [&](Relation& parent) {
+    const auto erase_reference = [&](Relation& parent) {
       std::erase(parent.referencing_table_oids, table_oid);
-    });
+    };
+    if (erased.parent_oid != 0) {
+      editor.edit_partition_list(parent_oid, erase_reference);
+    } else {
+      editor.edit_relation(parent_oid, erase_reference);
+    }
   }
 }
 
@@ -190,8 +194,8 @@ void ObjectDropper::remove_relation(Oid relation_oid) {
     drop_incoming_foreign_keys(ancestor->oid, 0, description);
   }
   if (ddl_.catalog.find_relation(relation->parent_oid) != nullptr) {
-    ddl_.editor.edit_relation(relation->parent_oid,
-                              [&](Relation& parent) { erase_partition(parent, relation_oid); });
+    ddl_.editor.edit_partition_list(
+        relation->parent_oid, [&](Relation& parent) { erase_partition(parent, relation_oid); });
   }
   for (const Constraint& constraint : ddl_.catalog.get_relation(relation_oid).constraints) {
     if (constraint.kind == ConstraintKind::foreign_key) {

@@ -9,6 +9,7 @@
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/schema_change/change_parts.h"
 #include "sql/schema_change/existing_rows.h"
 #include "sql/schema_change/online_change.h"
 #include "sql/schema_change/provisional_index.h"
@@ -208,8 +209,9 @@ void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constr
   }
   const bool is_exclusion = !index.exclusion_elements.empty();
   ddl.allows_online_change &= !is_exclusion;
-  const bool is_built =
-      !constraint && try_build_provisional_index(ddl, ddl.catalog.get_relation(table_oid), index);
+  const Relation& old_table = ddl.catalog.get_relation(table_oid);
+  const bool is_built = !constraint && !has_pending_parent_index(ddl.catalog, old_table, index) &&
+                        try_build_provisional_index(ddl, old_table, index);
   index.is_ready = is_built;
   const Relation& table = ddl.editor.edit_relation(table_oid, [&](Relation& edited) {
     edited.indexes.push_back(std::move(index));
@@ -242,11 +244,10 @@ void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement) {
   if (!table.is_materialized_view()) {
     require_relation_kind(table, RelationKind::table);
   }
-  if (table.partitioning && statement.concurrent != 0) {
-    throw_unsupported("CREATE INDEX CONCURRENTLY on a partitioned table");
-  }
   ddl.get_client().require_unused_relation(table, "CREATE INDEX");
   wait_for_other_index_builds(ddl, table);
+  // ONLY leaves no rows to scan.
+  ddl.allows_online_change &= !table.partitioning || statement.relation->inh != 0;
   const std::string method = statement.access_method;
   const bool has_tokens = method == "gin" || method == "gist";
   require_default_storage(statement.table_space, has_tokens ? "btree" : statement.access_method,

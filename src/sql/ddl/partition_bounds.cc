@@ -10,6 +10,7 @@
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/definition_text.h"
+#include "sql/schema_change/change_parts.h"
 #include "sql/schema_change/existing_rows.h"
 #include "sql/schema_change/online_change.h"
 #include "sql/table/foreign_keys.h"
@@ -243,8 +244,13 @@ void detach_partition(DdlContext& ddl, const Relation& parent, const Relation& t
       table.parent_oid == parent.oid, undefined_table,
       fmt::format(R"(relation "{}" is not a partition of relation "{}")", table.name, parent.name));
   const std::vector<ForeignKey> old_foreign_keys = list_incoming_foreign_keys(ddl.catalog, parent);
-  ddl.editor.edit_relation(parent.oid,
-                           [&](Relation& edited) { erase_partition(edited, table.oid); });
+  for (const Oid oid : table.list_pending_oids()) {
+    if (is_inherited_change(ddl.catalog, table, oid)) {
+      erase_pending_change(ddl.editor, table, oid);
+    }
+  }
+  ddl.editor.edit_partition_list(parent.oid,
+                                 [&](Relation& edited) { erase_partition(edited, table.oid); });
   ddl.editor.edit_relation(table.oid, [](Relation& edited) {
     const auto clear_parent = [](auto& element) { element.parent_oid = 0; };
     clear_parent(edited);
@@ -314,7 +320,7 @@ void set_partition_key(DdlContext& ddl, Oid table_oid,
 }
 
 void attach_partition(DdlContext& ddl, Oid parent_oid, Oid table_oid, const BoundSyntax& bound) {
-  Relation parent = ddl.catalog.get_relation(parent_oid);
+  const Relation& parent = ddl.catalog.get_relation(parent_oid);
   Relation table = ddl.catalog.get_relation(table_oid);
   require_rule(parent.partitioning.has_value(), invalid_object_definition,
                fmt::format("table \"{}\" is not partitioned", parent.name));
@@ -323,14 +329,20 @@ void attach_partition(DdlContext& ddl, Oid parent_oid, Oid table_oid, const Boun
                     !is_temporary_schema(ddl.catalog, table.schema_oid)),
                wrong_object_type,
                "a partition and its parent must both be permanent, or both be temporary");
-  PartitionScheme& scheme = *parent.partitioning;
+  require_no_column_rewrite(parent);
+  PartitionScheme scheme = *parent.partitioning;
   require_rule(scheme.partitions.size() < max_partition_count, program_limit_exceeded,
                fmt::format("a table can have at most {} partitions", max_partition_count));
   const Oid default_oid = scheme.default_partition_oid;
   table.parent_oid = parent_oid;
   add_bound(ddl, scheme, table, bound);
-  ddl.editor.put_descriptor(std::move(parent));
+  ddl.editor.edit_partition_list(
+      parent_oid, [&](Relation& edited) { edited.partitioning = std::move(scheme); });
   ddl.editor.put_descriptor(std::move(table));
+  if (default_oid != 0) {
+    // It no longer accepts the rows of the new partition.
+    ddl.editor.invalidate_definition(default_oid);
+  }
   for (const Oid oid : {table_oid, default_oid}) {
     if (oid != 0) {
       validate_partition_rows(ddl, ddl.catalog.get_relation(oid));

@@ -16,6 +16,7 @@
 #include "sql/schema_change/online_change.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/partitions.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -74,8 +75,8 @@ class PartitionUpdater {
 
   void update_partition() {
     ddl_.check_limits();
-    // A failed online change could not be undone in the other partitions.
-    ddl_.allows_online_change = false;
+    // A partition's change is online only as a part of its parent's (change_parts.h).
+    const ScopedAssignment offline(ddl_.allows_online_change, false);
     const Relation& old_table = get_table();
     require_privileges();
     drop_orphans();
@@ -140,7 +141,14 @@ class PartitionUpdater {
     }
     // ATTACH PARTITION must not make a complete index incomplete.
     const bool is_attached = old_parent_.oid == 0;
-    for (std::size_t position = 0; position < table.indexes.size(); ++position) {
+    const Constraint* key = parent_.find_constraint_of_index(original.oid);
+    const bool is_primary = key != nullptr && key->kind == ConstraintKind::primary_key;
+    // Only the scan of a new part finds the NULLs that a pending primary key forbids.
+    const bool needs_scan = is_primary && !original.is_ready &&
+                            std::ranges::any_of(key->columns, [&](ColumnIndex column) {
+                              return !table.columns[map_column(parent_, column, table)].is_not_null;
+                            });
+    for (std::size_t position = 0; position < table.indexes.size() && !needs_scan; ++position) {
       if (table.indexes[position].parent_oid == 0 &&
           are_equivalent_indexes(ddl_, parent_, original, table, table.indexes[position]) &&
           (!is_attached || is_complete_index(ddl_.catalog, table, table.indexes[position]))) {
@@ -155,6 +163,7 @@ class PartitionUpdater {
     }
     Index index = original;
     index.parent_oid = original.oid;
+    index.next_storage_id = {};
     index.comment.clear();
     for (IndexKey& key : index.keys) {
       map_definition(key.expression);
@@ -163,8 +172,6 @@ class PartitionUpdater {
     }
     map_definition(index.predicate);
     map_column_list(index.included_columns);
-    const Constraint* key = parent_.find_constraint_of_index(original.oid);
-    const bool is_primary = key != nullptr && key->kind == ConstraintKind::primary_key;
     if (is_primary && table.find_primary_key() != nullptr) {
       throw_sql_error(SqlState::invalid_table_definition,
                       "multiple primary keys for table \"{}\" are not allowed", table.name);
@@ -338,7 +345,7 @@ class PartitionUpdater {
       copy.name = ddl_.choose_name(table, {&table.columns[copy.columns[0]].name, 1}, "fkey");
     }
     if (copy.kind == ConstraintKind::foreign_key) {
-      add_referencing_table(ddl_, copy.referenced_table_oid, oid_);
+      add_referencing_table(ddl_, oid_, copy);
     }
     add_checked_constraint(ddl_, oid_, std::move(copy), !original.is_validated);
   }

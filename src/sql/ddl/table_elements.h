@@ -48,7 +48,7 @@ void add_constraint(DdlContext& ddl, Oid table_oid, const ConstraintClause& clau
 // Adds a constraint that has its name and definition, and validates it unless `skips_validation`.
 void add_checked_constraint(DdlContext& ddl, Oid table_oid, Constraint constraint,
                             bool skips_validation);
-void add_referencing_table(DdlContext& ddl, Oid parent_oid, Oid child_oid);
+void add_referencing_table(DdlContext& ddl, Oid child_oid, const Constraint& foreign_key);
 void require_unused_constraint_name(const Relation& table, std::string_view name);
 // Throws unless both sides of the foreign key have the same key encoding.
 void require_compatible_key_types(const Relation& child, const Relation& parent,

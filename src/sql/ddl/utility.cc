@@ -256,6 +256,8 @@ void add_domain_users(std::set<Oid>& oids, DdlContext& ddl) {
 // Without those that the transaction has created.
 std::vector<Oid> list_changed_tables(DdlContext& ddl) {
   std::set<Oid> affected_oids = ddl.editor.get_changed_oids();
+  std::erase_if(affected_oids,
+                [&](Oid oid) { return ddl.editor.get_relisted_oids().contains(oid); });
   add_domain_users(affected_oids, ddl);
   std::vector<Oid> oids;
   for (const Oid oid : affected_oids) {
@@ -552,8 +554,15 @@ void finish_catalog_edit(DdlContext& ddl, std::optional<WriterExclusionMode> exc
   check_indexed_functions(ddl);
   check_published_tables(ddl);
   if (exclusion_mode) {
-    wait_for_table_writers(*ddl.context.transaction, ddl.editor.get_old_catalog(),
-                           list_changed_tables(ddl), *exclusion_mode, conflicts_with_row_locks);
+    Transaction& transaction = *ddl.context.transaction;
+    std::vector<std::string> list_keys;
+    std::ranges::transform(ddl.editor.get_relisted_oids(), std::back_inserter(list_keys),
+                           make_partition_list_key);
+    wait_for_table_writers(transaction, ddl.editor.get_old_catalog(), list_changed_tables(ddl),
+                           *exclusion_mode, conflicts_with_row_locks,
+                           /*includes_ancestors=*/list_keys.empty());
+    transaction.get_locks().exclude_table_writers(std::move(list_keys),
+                                                  WriterExclusionMode::online_at_commit);
   }
   ddl.editor.finish();
 }

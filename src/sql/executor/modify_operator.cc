@@ -4,6 +4,7 @@
 #include "sql/table/change_capture.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/modification_pipeline.h"
+#include "sql/table/partition_reads.h"
 #include "sql/table/row_locks.h"
 #include "sql/table/write_plan.h"
 #include "transaction/locks/transaction_locks.h"
@@ -245,7 +246,8 @@ class ModifyOperator final : public Operator {
     } else if (std::ranges::all_of(append->selection_operands, &Expression::is_invariant)) {
       std::vector<Value> operands(append->selection_operands.size());
       evaluate_expressions(append->selection_operands, frame, operands.data());
-      for (const std::size_t index : append->select_inputs(operands, *context.catalog)) {
+      for (const std::size_t index :
+           append->select_inputs(operands, {context, PartitionReads::Purpose::write})) {
         require_partition_identities(*node.children[index], kind);
       }
     }

@@ -2,6 +2,7 @@
 
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/subquery_runner.h"
+#include "sql/table/partition_reads.h"
 
 namespace quorate::sql {
 namespace {
@@ -28,7 +29,12 @@ class SetOperator : public Operator {
     if (operation.select_inputs) {
       std::vector<Value> operands(operation.selection_operands.size());
       evaluate_expressions(operation.selection_operands, frame, operands.data());
-      selected_indexes = operation.select_inputs(operands, *instance.get_context().catalog);
+      using enum PartitionReads::Purpose;
+      const PartitionReads::Purpose purpose = !instance.is_writing() ? query
+                                              : instance.get_body().command == CommandKind::select
+                                                  ? row_locks
+                                                  : write;
+      selected_indexes = operation.select_inputs(operands, {instance.get_context(), purpose});
     }
   }
   // Reads the next row of an input into `row`.

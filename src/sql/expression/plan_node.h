@@ -19,7 +19,7 @@
 
 namespace quorate::sql {
 
-class Catalog;
+class PartitionReads;
 class ScanLayout;
 struct TriggerPlan;
 struct WritePlan;
@@ -270,7 +270,7 @@ struct SetOperationNode {
   std::vector<std::vector<SortKey>> merge_keys;
   // Physical, for the `append` of partitions: returns the children that one start must read.
   ExpressionList selection_operands;
-  std::function<std::vector<std::size_t>(std::span<const Value> operands, const Catalog&)>
+  std::function<std::vector<std::size_t>(std::span<const Value> operands, const PartitionReads&)>
       select_inputs;
   // For a recursive union: changes with each iteration, which invalidates cached results.
   Slot iteration_slot = 0;

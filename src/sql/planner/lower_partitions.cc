@@ -47,8 +47,7 @@ void QueryLowering::add_partitions(TableReference& root, const Relation& parent,
   if (context_.catalog_edit_id != 0) [[unlikely]] {
     require_matching_partitions(*context_.catalog, parent);
   }
-  LoweredRange row{.relation = &context_.catalog->get_relation(parent.oid),
-                   .columns = ExpressionList(parent.columns.size())};
+  LoweredRange row{.relation = &parent, .columns = ExpressionList(parent.columns.size())};
   for (const auto& [own_column, root_column] : map_columns(parent, *root.relation)) {
     row.columns[own_column] = root_row.get_column(root_column);
   }
@@ -58,7 +57,7 @@ void QueryLowering::add_partitions(TableReference& root, const Relation& parent,
                               : lower_stored_expression(key.expression, parent, std::nullopt, row));
   }
   root.partition_levels.emplace_back(&parent, std::move(keys));
-  // An execution certifies the leaves that it reads.
+  // An execution certifies the partitions that it reads.
   const Catalog uncertified_catalog(*context_.catalog, nullptr);
   for (const PartitionScheme::Partition& entry : parent.partitioning->partitions) {
     context_.check_interrupts();

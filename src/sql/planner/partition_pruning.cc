@@ -4,6 +4,7 @@
 
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
+#include "sql/table/partition_reads.h"
 #include "sql/table/partitions.h"
 
 namespace quorate::sql {
@@ -180,30 +181,37 @@ void PartitionPruner::add_condition(Conjunction& conjunction, const ExpressionPt
   }
 }
 
-std::vector<std::size_t> PartitionPruner::select_leaves(
-    std::span<const Value* const> operands) const {
+std::vector<std::size_t> PartitionPruner::select_leaves(std::span<const Value* const> operands,
+                                                        const PartitionReads* reads) const {
   std::vector<std::size_t> leaf_indexes;
-  append_leaves(0, operands, leaf_indexes);
+  append_leaves(0, operands, reads, leaf_indexes);
   std::ranges::sort(leaf_indexes);
   return leaf_indexes;
 }
 
 void PartitionPruner::append_leaves(std::size_t level_index, std::span<const Value* const> operands,
+                                    const PartitionReads* reads,
                                     std::vector<std::size_t>& leaf_indexes) const {
-  const PartitionScheme& scheme = *table_->partition_levels[level_index].first->partitioning;
+  const Relation& table = *table_->partition_levels[level_index].first;
+  const PartitionScheme& scheme = *table.partitioning;
   Selection::Partitions oids =
       Selection(scheme, operands).select_partitions(conjunctions_[level_index]);
   if (!oids) {
     std::ranges::transform(scheme.partitions, std::back_inserter(oids.emplace()),
                            &PartitionScheme::Partition::oid);
+    oids->push_back(scheme.default_partition_oid);
   }
   std::ranges::sort(*oids);
   oids->erase(std::ranges::unique(*oids).begin(), oids->end());
   for (const Oid oid : *oids) {
+    // A new partition invalidates the default one, which stands for the keys that have no other.
+    if (reads != nullptr) {
+      oid != 0 ? reads->record_partition(oid) : reads->record_partition_list(table.oid);
+    }
     if (const auto leaf = leaf_indexes_.find(oid); leaf != leaf_indexes_.end()) {
       leaf_indexes.push_back(leaf->second);
     } else if (oid != 0) {
-      append_leaves(level_indexes_.at(oid), operands, leaf_indexes);
+      append_leaves(level_indexes_.at(oid), operands, reads, leaf_indexes);
     }
   }
 }
@@ -243,18 +251,16 @@ PlannedNode Optimizer::optimize_partitioned_scan(const ScanNode& scan, Expressio
     }
     children.push_back(make_node(ScanNode{.table = table.partitions[leaf_index]}));
   }
-  append.select_inputs = [pruner, planned_leaves, &table](std::span<const Value> values,
-                                                          const Catalog& catalog) {
+  append.select_inputs = [pruner, planned_leaves](std::span<const Value> values,
+                                                  const PartitionReads& reads) {
     std::vector<const Value*> operands;
     for (const Value& value : values) {
       operands.push_back(&value);
     }
     std::vector<std::size_t> input_indexes;
-    for (const std::size_t leaf_index : pruner->select_leaves(operands)) {
+    for (const std::size_t leaf_index : pruner->select_leaves(operands, &reads)) {
       if (const auto match = std::ranges::equal_range(planned_leaves, leaf_index); !match.empty()) {
         input_indexes.push_back(static_cast<std::size_t>(match.begin() - planned_leaves.begin()));
-        // The transaction certifies only the definitions of the partitions that it reads.
-        std::ignore = catalog.find_relation(table.partitions[leaf_index]->relation->oid);
       }
     }
     return input_indexes;

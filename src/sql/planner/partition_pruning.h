@@ -15,8 +15,9 @@ class PartitionPruner {
   // What the conditions compare the partition keys with.
   [[nodiscard]] const ExpressionList& get_operands() const { return operands_; }
   // Returns ascending indexes into TableReference::partitions. A null operand is unknown.
-  [[nodiscard]] std::vector<std::size_t> select_leaves(
-      std::span<const Value* const> operands) const;
+  // `reads`, unless it is null, receives what the result depends on.
+  [[nodiscard]] std::vector<std::size_t> select_leaves(std::span<const Value* const> operands,
+                                                       const PartitionReads* reads = nullptr) const;
 
  private:
   // `key <comparison> operand`, `key = ANY (operand)` or `key IS NULL`.
@@ -36,7 +37,7 @@ class PartitionPruner {
   void add_condition(Conjunction& conjunction, const ExpressionPtr& condition,
                      const ExpressionList& keys);
   void append_leaves(std::size_t level_index, std::span<const Value* const> operands,
-                     std::vector<std::size_t>& leaf_indexes) const;
+                     const PartitionReads* reads, std::vector<std::size_t>& leaf_indexes) const;
 
   std::shared_ptr<const TableReference> table_;
   ExpressionList operands_;

@@ -1,11 +1,13 @@
 #include "sql/schema_change/change_supervisor.h"
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include "common/random.h"
 #include "runtime/thread_name.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/copy/load_storage.h"
+#include "sql/schema_change/change_parts.h"
 #include "sql/schema_change/online_change.h"
 #include "sql/schema_change/provisional_index.h"
 #include "sql/types/logged_error.h"
@@ -22,7 +24,7 @@ constexpr std::uint32_t max_takeover_count = 2;
 
 struct TakeoverRecord {
   std::uint32_t count = 0;
-  // The stored partitions at the latest takeover.
+  // The result of read_progress() at the latest takeover.
   std::string progress;
   bool is_cancelled = false;
 
@@ -64,6 +66,17 @@ std::string concatenate_values(Cursor cursor) {
     values += cursor.get_value();
   }
   return values;
+}
+
+// The stored partitions of the scan or, for a partitioned table, a hash of those of all parts.
+std::string read_progress(Transaction& transaction, const Catalog& catalog, const Relation& table,
+                          Oid pending_oid) {
+  std::string progress;
+  for (const ChangePart& part : list_change_parts(catalog, table, pending_oid)) {
+    progress += concatenate_values(transaction.scan(
+        {make_progress_key(part.pending_oid), make_heartbeat_key(part.pending_oid)}));
+  }
+  return table.partitioning ? encode(XXH3_64bits(progress.data(), progress.size())) : progress;
 }
 
 TakeoverRecord read_takeover_record(Transaction& transaction, Oid pending_oid) {
@@ -193,6 +206,9 @@ void ChangeSupervisor::inspect_changes() {
   }
   for (const auto& [table_oid, table] : catalog->get_relations()) {
     for (const Oid oid : table->list_pending_oids()) {
+      if (is_inherited_change(*catalog, *table, oid)) {
+        continue;
+      }
       try {
         inspect_change(table_oid, oid, observations_[oid] = std::move(previous_observations[oid]));
       } catch (const ConflictError&) {
@@ -234,8 +250,7 @@ void ChangeSupervisor::inspect_change(Oid table_oid, Oid pending_oid, Observatio
   if (!is_stalled && !record.is_cancelled) {
     return;
   }
-  const std::string progress =
-      concatenate_values(transaction.scan({progress_key, make_heartbeat_key(pending_oid)}));
+  const std::string progress = read_progress(transaction, *catalog, *table, pending_oid);
   record.count = std::exchange(record.progress, progress) == progress ? record.count + 1 : 1;
   record.is_cancelled |= record.count > max_takeover_count;
   transaction.put(make_takeover_key(pending_oid), encode(record));

@@ -13,11 +13,13 @@
 #include "sql/ddl/schema_objects.h"
 #include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
+#include "sql/schema_change/change_parts.h"
 #include "sql/schema_change/change_supervisor.h"
 #include "sql/schema_change/existing_rows.h"
 #include "sql/schema_change/scan_partitions.h"
 #include "sql/schema_change/sorted_step.h"
 #include "sql/schema_change/step_client.h"
+#include "sql/table/partitions.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/table_parts.h"
 #include "sql/types/evaluation_scope.h"
@@ -126,16 +128,19 @@ void require_valid_rewrite(CatalogEditor& editor, const Relation& table) {
 // Also starts a reclustering if the table needs one.
 void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oid) {
   bool is_column_rewritten = false;
-  editor.edit_relation(table_oid, [&](Relation& table) {
-    is_column_rewritten = table.column_rewrite && !table.pending_expiry;
-    if (is_column_rewritten) {
-      require_valid_rewrite(editor, table);
-    }
-    mark_complete(table, pending_oid);
-    if (needs_reclustering(table)) {
-      allocate_next_storage(editor, table);
-    }
-  });
+  for (const ChangePart& part : list_change_parts(
+           editor.get_catalog(), editor.get_catalog().get_relation(table_oid), pending_oid)) {
+    editor.edit_relation(part.table->oid, [&](Relation& table) {
+      is_column_rewritten = table.column_rewrite && !table.pending_expiry;
+      if (is_column_rewritten) {
+        require_valid_rewrite(editor, table);
+      }
+      mark_complete(table, part.pending_oid);
+      if (needs_reclustering(table)) {
+        allocate_next_storage(editor, table);
+      }
+    });
+  }
   if (is_column_rewritten) {
     preserve_body_literals(editor);
   }
@@ -192,14 +197,7 @@ class OnlineChange {
     supervisor.add_local_change(pending_oid_);
     const absl::Cleanup end_heartbeats = [&] { supervisor.remove_local_change(pending_oid_); };
     try {
-      while (state_ == State::pending) {
-        std::vector<std::size_t> indexes;
-        if (try_step([&](const Relation& table) { indexes = advance_change(table); }) &&
-            !indexes.empty()) {
-          run_sorted_steps();
-          run_workers(indexes);
-        }
-      }
+      run_steps();
     } catch (const std::exception& error) {
       if (is_node_failure(error, client_)) {
         throw;
@@ -249,26 +247,7 @@ class OnlineChange {
         try_exclude_writers(*lock_holder, constraint);
       }
       CatalogEditor editor(context_);
-      if (pending_oid_ == table_oid_ || table.column_rewrite) {
-        editor.edit_relation(table_oid_, [](Relation& edited) {
-          edited.column_rewrite.reset();
-          edited.pending_expiry.reset();
-          edited.rewritten_checks.clear();
-          for (Index& index : edited.indexes) {
-            index.next_storage_id = {};
-          }
-        });
-      } else if (constraint == nullptr) {
-        editor.edit_relation(table_oid_,
-                             [&](Relation& edited) { erase_index(edited, pending_oid_); });
-      } else if (constraint->pending_validation == PendingValidation::drop_on_failure) {
-        erase_constraint(editor, table_oid_, pending_oid_);
-      } else {
-        editor.edit_relation(table_oid_, [&](Relation& edited) {
-          std::ranges::find(edited.constraints, pending_oid_, &Constraint::oid)
-              ->pending_validation = PendingValidation::none;
-        });
-      }
+      erase_pending_change(editor, table, pending_oid_);
       editor.finish();
     };
     try {
@@ -282,6 +261,30 @@ class OnlineChange {
 
  private:
   enum class State : std::uint8_t { pending, complete, removed, unknown };
+
+  // Returns once the change is no longer pending or, if it is a part, its rows have been scanned.
+  void run_steps() {
+    while (state_ == State::pending) {
+      std::vector<std::size_t> indexes;
+      std::vector<std::pair<Oid, Oid>> parts;
+      const bool is_committed = try_step([&](const Relation& table) {
+        if (table.partitioning) {
+          parts = advance_partitioned_change(table);
+        } else {
+          indexes = advance_change(table);
+        }
+      });
+      if (is_committed && !indexes.empty()) {
+        run_sorted_steps();
+        run_workers(indexes);
+      }
+      for (const auto& [table_oid, pending_oid] : parts) {
+        OnlineChange part(context_, table_oid, pending_oid, memory_, client_, block_locks_);
+        part.is_part_ = true;
+        part.run_steps();
+      }
+    }
+  }
 
   // `constraint` is the pending one, or null. If the wait fails, the removal aborts the writers.
   void try_exclude_writers(Transaction& lock_holder, const Constraint* constraint) const {
@@ -399,17 +402,38 @@ class OnlineChange {
     if (!indexes.empty()) {
       scan_next_rows(table, indexes[0], partitions[indexes[0]]);
     }
-    if (table.has_provisional_index(pending_oid_)) {
+    if (is_part_ || table.has_provisional_index(pending_oid_)) {
       // Only a later step knows that the last rows have committed.
       state_ = indexes.empty() ? State::complete : State::pending;
     } else if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
-      wait_for_table_writers(*context_.transaction, *context_.catalog, {&table_oid_, 1},
-                             WriterExclusionMode::online);
-      CatalogEditor editor(context_);
-      store_completed_change(editor, table_oid_, pending_oid_);
-      editor.finish();
+      complete_change();
     }
     return {};
+  }
+
+  // Returns the table's OID and the pending one of each part that has rows left to scan. Completes
+  // the change if there is none.
+  std::vector<std::pair<Oid, Oid>> advance_partitioned_change(const Relation& table) {
+    std::vector<std::pair<Oid, Oid>> parts;
+    for (const auto& [member, oid] : list_change_parts(*context_.catalog, table, pending_oid_)) {
+      // The writers of later rows maintain the change.
+      if (!is_scan_finished(*context_.transaction, *member, oid) &&
+          measure_table(context_, *member, 0) > 0) {
+        parts.emplace_back(member->oid, oid);
+      }
+    }
+    if (parts.empty()) {
+      complete_change();
+    }
+    return parts;
+  }
+
+  void complete_change() {
+    wait_for_table_writers(*context_.transaction, *context_.catalog, {&table_oid_, 1},
+                           WriterExclusionMode::online);
+    CatalogEditor editor(context_);
+    store_completed_change(editor, table_oid_, pending_oid_);
+    editor.finish();
   }
 
   void start_progress(const Relation& table, std::span<const ScanPartition> partitions) {
@@ -555,20 +579,28 @@ class OnlineChange {
   bool has_conflicted_ = false;
   bool has_lost_header_ = false;
   bool is_index_build_ = false;
+  // The change of an ancestor completes or removes it.
+  bool is_part_ = false;
   bool is_step_sorted_ = false;
   // A completed NOT NULL constraint leaves only its column's flag.
   std::optional<ColumnIndex> not_null_column_;
 };
 
 bool can_change_online(DdlContext& ddl, const Relation& table) {
-  return ddl.allows_online_change && measure_table(ddl.context, table, 0) > 0;
+  return ddl.allows_online_change &&
+         std::ranges::any_of(list_partition_tree(ddl.catalog, table), [&](const Relation* member) {
+           return measure_table(ddl.context, *member, 0) > 0;
+         });
 }
 
 void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
   Transaction& transaction = *ddl.context.transaction;
+  const auto has_check = [](const Relation* member) {
+    return std::ranges::count(member->constraints, ConstraintKind::check, &Constraint::kind) > 0;
+  };
   if (transaction.get_cluster_version() >= ClusterVersion::v6 &&
-      std::ranges::count(ddl.catalog.get_relation(table_oid).constraints, ConstraintKind::check,
-                         &Constraint::kind) > 0) {
+      std::ranges::any_of(list_partition_tree(ddl.catalog, ddl.catalog.get_relation(table_oid)),
+                          has_check)) {
     store_change_settings(transaction, pending_oid, ddl.context.evaluation->settings);
   }
   TransactionClient* const client = transaction.get_client();
@@ -618,35 +650,53 @@ bool can_mirror_column(StatementContext& context, const Relation& table, ColumnI
          !(table.expiry && table.expiry->column == position);
 }
 
-void start_column_rewrite(DdlContext& ddl, Relation new_table, ColumnIndex position,
-                          const Column& column, const ResolvedExpression& expression) {
+bool can_rewrite_online(DdlContext& ddl, const ColumnRewriteRequest& request) {
+  const Relation& table = request.table;
+  const ResolvedExpression& expression = *request.expression;
+  return table.list_pending_oids().empty() &&
+         can_mirror_column(ddl.context, table, request.position) && is_self_contained(expression) &&
+         !may_read_unrecorded_setting(expression, table, ddl.context) &&
+         !may_print_iso_interval(expression, ddl.context) &&
+         list_row_type_indexes(ddl.editor, table).empty();
+}
+
+void start_column_rewrites(DdlContext& ddl, std::span<const ColumnRewriteRequest> requests) {
   const EvaluationContext& evaluation = *ddl.context.evaluation;
-  const Oid oid = ddl.editor.allocate_oid();
-  const Oid table_oid = new_table.oid;
-  new_table.column_rewrite = {.oid = oid,
-                              .position = position,
-                              .column = column,
-                              .expression = store_expression(expression, new_table, ddl.context),
-                              .time_zone_name = evaluation.settings.time_zone.get_name(),
-                              .statement_time = evaluation.statement_time,
-                              .extra_float_digits = evaluation.settings.extra_float_digits};
-  allocate_next_storage(ddl.editor, new_table);
-  ddl.editor.put_descriptor(std::move(new_table));
-  schedule_online_change(ddl, table_oid, oid);
+  for (const auto& [table, position, column, expression] : requests) {
+    ddl.check_limits();
+    Relation new_table = table;
+    new_table.column_rewrite = {.oid = ddl.editor.allocate_oid(),
+                                .position = position,
+                                .column = column,
+                                .expression = store_expression(*expression, table, ddl.context),
+                                .time_zone_name = evaluation.settings.time_zone.get_name(),
+                                .statement_time = evaluation.statement_time,
+                                .extra_float_digits = evaluation.settings.extra_float_digits};
+    allocate_next_storage(ddl.editor, new_table);
+    ddl.editor.put_descriptor(std::move(new_table));
+  }
+  const Relation& root = ddl.catalog.get_relation(requests[0].table.oid);
+  schedule_online_change(ddl, root.oid, root.column_rewrite->oid);
+}
+
+// Changes no value.
+void start_plain_rewrite(DdlContext& ddl, const Relation& table, ColumnIndex position) {
+  const Column& column = table.columns[position];
+  const ColumnRewriteRequest request{table, position, column,
+                                     make_resolved_column(table_range, position, column.type)};
+  start_column_rewrites(ddl, {&request, 1});
 }
 
 }  // namespace
 
-bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnIndex position,
-                               const Column& column, const ResolvedExpression& expression) {
-  if (!can_change_online(ddl, table) || !table.list_pending_oids().empty() ||
-      !can_mirror_column(ddl.context, table, position) || !is_self_contained(expression) ||
-      may_read_unrecorded_setting(expression, table, ddl.context) ||
-      may_print_iso_interval(expression, ddl.context) ||
-      !list_row_type_indexes(ddl.editor, table).empty()) {
+bool try_rewrite_column_online(DdlContext& ddl, std::span<const ColumnRewriteRequest> requests) {
+  if (!can_change_online(ddl, requests[0].table) ||
+      !std::ranges::all_of(requests, [&](const ColumnRewriteRequest& request) {
+        return can_rewrite_online(ddl, request);
+      })) {
     return false;
   }
-  start_column_rewrite(ddl, table, position, column, expression);
+  start_column_rewrites(ddl, requests);
   return true;
 }
 
@@ -657,8 +707,7 @@ bool try_set_deadlines_online(DdlContext& ddl, const Relation& table, PendingExp
   const ColumnIndex position = pending.expiry.column.value();
   Relation new_table = table;
   new_table.pending_expiry = std::move(pending);
-  start_column_rewrite(ddl, std::move(new_table), position, table.columns[position],
-                       *make_resolved_column(table_range, position, table.columns[position].type));
+  start_plain_rewrite(ddl, new_table, position);
   return true;
 }
 
@@ -668,24 +717,24 @@ void rewrite_rows_online(DdlContext& ddl, const Relation& table) {
                    fmt::format("could not obtain lock on relation \"{}\"", table.name))
         .with_detail("An online schema change of the table is in progress.");
   }
-  if (can_change_online(ddl, table)) {
+  if (!table.partitioning && can_change_online(ddl, table)) {
     // Every table has this column.
-    const ColumnIndex position = table.get_clustered_index().keys[0].column.value();
-    const Column& column = table.columns[position];
-    start_column_rewrite(ddl, table, position, column,
-                         *make_resolved_column(table_range, position, column.type));
+    start_plain_rewrite(ddl, table, table.get_clustered_index().keys[0].column.value());
   }
 }
 
 void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
   const Relation& table = ddl.catalog.get_relation(table_oid);
-  if (can_change_online(ddl, table)) {
+  const bool is_part = is_inherited_change(ddl.catalog, table, pending_oid);
+  if (is_part || can_change_online(ddl, table)) {
     // One copy then both checks a primary key and clusters the table by it.
     if (table.has_pending_primary_key() && table.list_pending_oids().size() == 1) {
       ddl.editor.edit_relation(
           table_oid, [&](Relation& edited) { allocate_next_storage(ddl.editor, edited); });
     }
-    schedule_online_change(ddl, table_oid, pending_oid);
+    if (!is_part) {
+      schedule_online_change(ddl, table_oid, pending_oid);
+    }
   } else if (can_rewrite_for_index(ddl.context, table, pending_oid)) {
     cluster_by_primary_key(ddl.editor, ddl.context, table);
   } else {

@@ -20,12 +20,19 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid);
 // build.
 void await_pending_index(DdlContext& ddl, Oid class_oid);
 
-// Schedules an online rewrite after which `column` is at `position`, with the value of
-// `expression`. `table` replaces the current descriptor meanwhile. Returns false, having
-// changed nothing, if the rewrite must run in the statement's transaction instead.
-[[nodiscard]] bool try_rewrite_column_online(DdlContext& ddl, const Relation& table,
-                                             ColumnIndex position, const Column& column,
-                                             const ResolvedExpression& expression);
+// A rewrite after which `column` is at `position`, with the value of `expression`.
+struct ColumnRewriteRequest {
+  // Replaces the current descriptor meanwhile.
+  Relation table;
+  ColumnIndex position = 0;
+  Column column;
+  ResolvedPtr expression;
+};
+
+// Schedules one online change for the rewrites of a table and, after it, of all its partitions.
+// Returns false, having changed nothing, if they must run in the statement's transaction instead.
+[[nodiscard]] bool try_rewrite_column_online(DdlContext& ddl,
+                                             std::span<const ColumnRewriteRequest> requests);
 
 // The same for a rewrite that gives every row the deadline of pending.expiry. Precondition: no row
 // of `table` has a deadline, since one that passed during the rewrite would not reach the copy.

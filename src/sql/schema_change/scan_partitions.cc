@@ -18,6 +18,15 @@ std::string make_partition_key(Oid pending_oid, std::size_t index) {
   return make_progress_key(pending_oid) + static_cast<char>(index);
 }
 
+std::vector<ScanPartition> read_scan_partitions(Transaction& transaction, const Relation& table,
+                                                Oid pending_oid) {
+  std::vector<ScanPartition> partitions;
+  while (auto partition = read_scan_partition(transaction, table, pending_oid, partitions.size())) {
+    partitions.push_back(std::move(*partition));
+  }
+  return partitions;
+}
+
 }  // namespace
 
 std::optional<ScanPartition> read_scan_partition(Transaction& transaction, const Relation& table,
@@ -40,13 +49,17 @@ void write_scan_partition(Transaction& transaction, Oid pending_oid, std::size_t
   transaction.put(make_partition_key(pending_oid, index), encode(partition));
 }
 
+bool is_scan_finished(Transaction& transaction, const Relation& table, Oid pending_oid) {
+  const std::vector<ScanPartition> partitions =
+      read_scan_partitions(transaction, table, pending_oid);
+  return partitions.size() >= min_partition_count &&
+         std::ranges::all_of(partitions, &ScanPartition::is_finished);
+}
+
 std::vector<ScanPartition> load_scan_partitions(StatementContext& context, const Relation& table,
                                                 Oid pending_oid, bool is_divisible) {
   Transaction& transaction = *context.transaction;
-  std::vector<ScanPartition> partitions;
-  while (auto partition = read_scan_partition(transaction, table, pending_oid, partitions.size())) {
-    partitions.push_back(std::move(*partition));
-  }
+  std::vector<ScanPartition> partitions = read_scan_partitions(transaction, table, pending_oid);
   if (partitions.size() >= min_partition_count) {
     return partitions;
   }

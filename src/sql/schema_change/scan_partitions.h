@@ -33,6 +33,9 @@ struct ScanPartition {
                                                                Oid pending_oid, std::size_t index);
 void write_scan_partition(Transaction& transaction, Oid pending_oid, std::size_t index,
                           const ScanPartition& partition);
+// Whether the stored partitions cover the table, and are all finished. A certified read.
+[[nodiscard]] bool is_scan_finished(Transaction& transaction, const Relation& table,
+                                    Oid pending_oid);
 // Returns all partitions, after storing new ones if there are none. A table
 // that is small, or not `is_divisible`, is entirely in the first.
 [[nodiscard]] std::vector<ScanPartition> load_scan_partitions(StatementContext& context,

@@ -192,6 +192,8 @@ void scan_indexes(SystemScan& scan, const Relation& table) {
     for (const ColumnIndex column : index.included_columns) {
       numbers.push_back(Value::from_integer(column + 1));
     }
+    // pg_dump omits an invalid index, except that of a partitioned table if it is ready.
+    scan.set_column("indisready", index.is_ready || !table.partitioning);
     scan.set_column("indisexclusion", !index.exclusion_elements.empty());
     scan.emit_row({index.oid, table.oid, index.keys.size() + index.included_columns.size(),
                    index.keys.size(), index.is_unique, !index.has_distinct_nulls,

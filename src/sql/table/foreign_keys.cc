@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/definition_keys.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/context/identity_scope.h"
 #include "sql/expression/plan_node.h"
@@ -54,11 +55,11 @@ const Relation* locate_parent(const ForeignKey& foreign_key, auto get_value,
           std::ranges::find(columns, map_column(*table, *key.column, *foreign_key.parent)) -
           columns.begin())));
     }
-    table = foreign_key.partition_catalog->find_relation(
-        find_partition(*table->partitioning, partition_key));
-    if (table != nullptr) {
-      transaction.certify_key(make_descriptor_key(table->oid));
-    }
+    const Catalog& catalog = *foreign_key.partition_catalog;
+    const Oid oid = find_partition(*table->partitioning, partition_key);
+    transaction.certify_key(oid != 0 ? make_definition_key(catalog, oid)
+                                     : make_descriptor_key(table->oid));
+    table = catalog.find_relation(oid);
   }
   return table;
 }
@@ -117,6 +118,9 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   const std::string prefix = make_storage_prefix(row_storage_id);
   if (WriteDependencies* dependencies = transaction.get_locks().find_write_dependencies()) {
     dependencies->require_table_lock(make_referenced_table_key(foreign_key.parent->oid));
+    if (table != foreign_key.parent) {
+      dependencies->require_table_lock(make_referenced_table_key(table->oid));
+    }
     dependencies->add_reference(make_storage_prefix(index.storage_id), key);
     if (!is_clustered) {
       dependencies->add_reference(prefix, prefix + clustered_key);
@@ -663,16 +667,23 @@ std::vector<ForeignKey> list_outgoing_foreign_keys(const Catalog& catalog, const
 
 std::vector<ForeignKey> list_incoming_foreign_keys(const Catalog& catalog, const Relation& table,
                                                    const Relation* last_ancestor) {
+  const Catalog uncertified(catalog, nullptr);
   std::vector<ForeignKey> foreign_keys;
   for (const Relation* parent = &table;
        parent != nullptr && (last_ancestor == nullptr || parent->oid != last_ancestor->oid);
        parent = catalog.find_relation(parent->parent_oid)) {
     for (const Oid child_oid : parent->referencing_table_oids) {
-      const Relation& child = catalog.get_relation(child_oid);
+      const Relation& child = uncertified.get_relation(child_oid);
       for (const Constraint& constraint : child.constraints) {
+        if (constraint.referenced_table_oid != parent->oid) {
+          continue;
+        }
+        if (constraint.parent_oid == 0) {
+          std::ignore = catalog.find_relation(child_oid);
+        }
         // The rows of a partitioned child are in its partitions, which have copies of the
         // constraint.
-        if (constraint.referenced_table_oid != parent->oid || child.partitioning) {
+        if (child.partitioning) {
           continue;
         }
         for (ColumnIndex& column :

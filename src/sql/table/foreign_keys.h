@@ -45,7 +45,8 @@ struct RowChange {
 
 [[nodiscard]] std::vector<ForeignKey> list_outgoing_foreign_keys(const Catalog& catalog,
                                                                  const Relation& table);
-// Also those that reference its ancestors, up to before `last_ancestor`.
+// Also those that reference its ancestors, up to before `last_ancestor`. The partitions that have
+// only inherited a key are not certified: a change that needs their rows must do that.
 [[nodiscard]] std::vector<ForeignKey> list_incoming_foreign_keys(
     const Catalog& catalog, const Relation& table, const Relation* last_ancestor = nullptr);
 

@@ -6,6 +6,7 @@
 
 #include "sql/table/access_counters.h"
 #include "sql/table/generated_keys.h"
+#include "sql/table/partition_reads.h"
 #include "sql/table/partition_router.h"
 #include "sql/table/row_locks.h"
 #include "sql/table/violations.h"
@@ -380,7 +381,13 @@ void ModificationPipeline::queue_foreign_key_events(std::span<const Value> old_r
     }
   };
   for (const ForeignKey& foreign_key : plan_.incoming_foreign_keys) {
-    queue_event(make_parent_event(foreign_key, change));
+    const std::optional<ForeignKeyEvent> event = make_parent_event(foreign_key, change);
+    if (event && foreign_key.constraint->parent_oid != 0) [[unlikely]] {
+      const PartitionReads reads(context_, PartitionReads::Purpose::write);
+      reads.record_partition_list(foreign_key.parent->oid);
+      reads.record_partition(foreign_key.child->oid);
+    }
+    queue_event(event);
   }
   for (const ForeignKey& foreign_key : plan_.outgoing_foreign_keys) {
     const bool may_remove_parent =

@@ -1,7 +1,9 @@
 #include "sql/table/partition_router.h"
 
+#include "sql/catalog/definition_keys.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/expression/plan_node.h"
+#include "sql/table/table_lock.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/value_io.h"
@@ -11,6 +13,7 @@ namespace {
 
 [[noreturn]] void throw_missing_partition(const Relation& table, const Row& key,
                                           StatementContext& context) {
+  report_partition_list_read(*context.catalog, table.oid);
   std::vector<std::string> names;
   std::vector<std::string> values;
   for (const IndexKey& definition : table.partitioning->keys) {
@@ -61,6 +64,9 @@ PartitionRouter::Leaf& PartitionRouter::open_leaf(Oid oid) {
   auto& plan = root_.statement_.partition_plans_[{oid, table_.oid, cause}];
   if (plan == nullptr) {
     plan = create_write_plan(context_.catalog->get_relation(oid), cause, context_, &table_);
+    if (cause == ModificationCause::copy) {
+      protect_loaded_partition(*context_.transaction, *plan->table);
+    }
   }
   Leaf& leaf = leaves_.try_emplace(oid, *plan, root_).first->second;
   if (root_.check_policies) {

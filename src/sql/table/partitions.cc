@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/definition_keys.h"
 #include "sql/expression/plan_node.h"
 #include "sql/table/partition_hash.h"
 #include "sql/table/violations.h"
@@ -25,6 +26,7 @@ std::vector<const Relation*> list_partition_tree(const Catalog& catalog, const R
   std::vector<const Relation*> tables = {&root};
   for (std::size_t index = 0; index < tables.size(); ++index) {
     if (const auto& scheme = tables[index]->partitioning) {
+      report_partition_list_read(catalog, tables[index]->oid);
       for (const PartitionScheme::Partition& partition : scheme->partitions) {
         tables.push_back(&catalog.get_relation(partition.oid));
       }
@@ -155,6 +157,10 @@ bool PartitionConstraint::is_satisfied(std::span<const Value> row,
 
 void PartitionConstraint::check_row(std::span<const Value> row, StatementContext& context) const {
   if (!is_satisfied(row, *context.evaluation)) {
+    // A default partition accepts the row once the partition for it is gone.
+    for (const Relation* ancestor : list_ancestors(*context.catalog, *table_)) {
+      report_partition_list_read(*context.catalog, ancestor->oid);
+    }
     throw_violation(context, *table_,
                     {.sqlstate = SqlState::check_violation,
                      .message = fmt::format(

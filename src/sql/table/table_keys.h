@@ -25,4 +25,10 @@ namespace quorate::sql {
   return "\xFF" + encode(table_oid, 2U, 0U);
 }
 
+// For the statements that depend on the table's partitions being all that it has, or on those of
+// its referencing tables.
+[[nodiscard]] inline std::string make_partition_list_key(Oid table_oid) {
+  return "\xFF" + encode(table_oid, 3U, 0U);
+}
+
 }  // namespace quorate::sql

@@ -11,7 +11,7 @@ namespace quorate::sql {
 
 void wait_for_table_writers(Transaction& transaction, const Catalog& catalog,
                             std::span<const Oid> table_oids, WriterExclusionMode mode,
-                            bool includes_row_locks) {
+                            bool includes_row_locks, bool includes_ancestors) {
   const Catalog uncertified(catalog, nullptr);
   std::set<Oid> written_oids(table_oids.begin(), table_oids.end());
   std::set<Oid> ancestor_oids;
@@ -35,7 +35,9 @@ void wait_for_table_writers(Transaction& transaction, const Catalog& catalog,
       keys.push_back(make_row_lock_table_key(oid));
     }
   }
-  std::ranges::transform(ancestor_oids, std::back_inserter(keys), make_referenced_table_key);
+  if (includes_ancestors) {
+    std::ranges::transform(ancestor_oids, std::back_inserter(keys), make_referenced_table_key);
+  }
   transaction.get_locks().exclude_table_writers(std::move(keys), mode);
 }
 
@@ -70,6 +72,17 @@ void protect_initial_load(const StatementContext& context, const Relation& table
   if (!transaction.get_locks().acquire_table_use(std::move(keys))) {
     transaction.request_retry(RetryReason::changed_dependency);
   }
+}
+
+void protect_loaded_partition(Transaction& transaction, const Relation& partition) try {
+  std::string key = make_referenced_table_key(partition.oid);
+  if (!transaction.get_locks().is_uncommitted_key(key)) {
+    std::ignore =
+        transaction.get_locks().announce_table_use(std::move(key), LockWaitPolicy::no_wait);
+  }
+} catch (const LockError&) {
+  // A change has come first, and may be waiting for this load. Certification decides.
+  return;
 }
 
 }  // namespace quorate::sql

@@ -27,7 +27,7 @@ inline void lock_table(Transaction& transaction, const Relation& table, LockMode
 // precedes the change. See journal/write-locks.md.
 void wait_for_table_writers(Transaction& transaction, const Catalog& catalog,
                             std::span<const Oid> table_oids, WriterExclusionMode mode,
-                            bool includes_row_locks = false);
+                            bool includes_row_locks = false, bool includes_ancestors = true);
 
 // Whether the table has no row, and too few removed ones to slow that search.
 [[nodiscard]] bool is_empty_table(Transaction& transaction, const Relation& table,
@@ -37,6 +37,10 @@ void wait_for_table_writers(Transaction& transaction, const Catalog& catalog,
 // partitioned, as when a dump is restored, the changes that would abort the load wait for it. The
 // statement runs again if one has come first.
 void protect_initial_load(const StatementContext& context, const Relation& table);
+
+// Call before a COPY into a partitioned table writes to `partition`. The removal of that partition
+// does not wait for the lock of protect_initial_load(), since most loads do not concern it.
+void protect_loaded_partition(Transaction& transaction, const Relation& partition);
 
 // The latest that this node has applied.
 [[nodiscard]] inline std::shared_ptr<const Catalog> get_committed_catalog(
@@ -66,6 +70,10 @@ inline void lock_committed_table(const StatementContext& context, const Relation
   if (!do_modes_conflict(mode, LockMode::share)) {
     std::ignore =
         transaction.get_locks().announce_table_use(make_referenced_table_key(table.oid), policy);
+  }
+  if (table.partitioning) {
+    std::ignore =
+        transaction.get_locks().announce_table_use(make_partition_list_key(table.oid), policy);
   }
   lock_table(transaction, is_table ? *committed : table, mode, policy);
 }

@@ -120,15 +120,6 @@ def test_change_outlasts_many_other_changes(sessions):
     assert change.result().sqlstate == SUCCESS
 
 
-def test_new_partition_waits_for_writer_of_another(sessions):
-    sessions.create_schema(SCHEMA)
-    writer = sessions.begin_block(0, "INSERT INTO events VALUES (1, 1)")
-    statement = "CREATE TABLE late PARTITION OF events DEFAULT"
-    change = sessions.start_blocked_statement(sessions.open_connection(1), statement, writer)
-    assert try_execute(writer, "COMMIT").sqlstate == SUCCESS
-    assert change.result().sqlstate == SUCCESS
-
-
 ROW_COUNT = 30_000
 PARTITIONS = "".join(
     f"CREATE TABLE week_{week} PARTITION OF events FOR VALUES IN ({week});" for week in range(8)

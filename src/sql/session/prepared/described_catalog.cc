@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/definition_keys.h"
 #include "sql/types/value_formats.h"
 
 namespace quorate::sql {
@@ -48,7 +49,8 @@ const Relation* DescribedCatalog::find_table(const Catalog& catalog, const Relat
     const std::string& schema_name = catalog.get_schema(table.schema_oid).name;
     const Relation* described =
         candidate->find_relation({schema_name, table.name}, {&schema_name, 1});
-    if (described != nullptr && versions_.contains(make_descriptor_key(described->oid))) {
+    if (described != nullptr &&
+        versions_.contains(make_definition_key(*candidate, described->oid))) {
       return described;
     }
   }

@@ -52,7 +52,9 @@ ALTER TABLE scans DROP depot
 ALTER TABLE middle DROP weight
 ALTER TABLE middle ADD extra int
 ALTER TABLE middle DROP CONSTRAINT scans_note_check
-CREATE UNIQUE INDEX ON scans (day)
+-- An online build finds that a nested partition's key is missing before it finds a duplicate.
+CREATE UNIQUE INDEX ON scans (day) -- expect 0A000
+SELECT 1; CREATE UNIQUE INDEX ON scans (day)
 CREATE INDEX by_remark ON scans (lower(remark))
 DROP INDEX middle_lower_idx
 CREATE INDEX by_weight ON ONLY scans (weight)
