@@ -88,12 +88,21 @@ std::string convert_full_case(std::string_view text, LetterCase letter_case,
   std::string result;
   icu::StringByteSink<std::string> sink(&result, static_cast<int>(text.size()));
   UErrorCode status = U_ZERO_ERROR;
-  if (letter_case == LetterCase::lower) {
-    icu::CaseMap::utf8ToLower(locale.c_str(), 0, text, sink, nullptr, status);
-  } else if (letter_case == LetterCase::upper) {
-    icu::CaseMap::utf8ToUpper(locale.c_str(), 0, text, sink, nullptr, status);
-  } else {
-    icu::CaseMap::utf8ToTitle(locale.c_str(), 0, nullptr, text, sink, nullptr, status);
+  // ICU cannot be interrupted. No mapping depends on the characters beyond a space or line feed.
+  for (std::string_view rest = text; !rest.empty() && U_SUCCESS(status) != 0;) {
+    const std::string_view chunk =
+        rest.substr(0, rest.find_first_of(" \n", EvaluationScope::large_value_size));
+    if (letter_case == LetterCase::lower) {
+      icu::CaseMap::utf8ToLower(locale.c_str(), 0, chunk, sink, nullptr, status);
+    } else if (letter_case == LetterCase::upper) {
+      icu::CaseMap::utf8ToUpper(locale.c_str(), 0, chunk, sink, nullptr, status);
+    } else {
+      icu::CaseMap::utf8ToTitle(locale.c_str(), 0, nullptr, chunk, sink, nullptr, status);
+    }
+    rest.remove_prefix(chunk.size());
+    if (!rest.empty()) {
+      EvaluationScope::check_interrupts();
+    }
   }
   if (U_FAILURE(status) != 0) {
     throw_sql_error(SqlState::program_limit_exceeded, "case conversion of {} bytes failed: {}",

@@ -51,12 +51,13 @@ def test_statement_timeout_limits_processor_time_of_regex_compilation(start_clus
     assert get_processor_time_s(cluster.get_pid(0)) - start_time_s < 1, outcome
 
 
-@pytest.mark.known_bug("a call of ICU is not interrupted", strict=False)
-def test_statement_timeout_ends_call_of_icu(start_cluster):
+@pytest.mark.known_bug("a call of ICU is not interrupted", cases=["no_spaces"], strict=False)
+@pytest.mark.parametrize("unit", ["é a ", "é-a-"], ids=["spaces", "no_spaces"])
+def test_statement_timeout_ends_call_of_icu(start_cluster, unit):
     """Compares processor times: with a timeout, the call should cost a fraction of its whole."""
     cluster = start_cluster(node_count=1, memory_budget_mib=2048)
     connection = cluster.open_connection()
-    statement = """SELECT initcap(repeat(repeat('é a ', 1000), 6000) COLLATE "de-x-icu") = ''"""
+    statement = f"""SELECT initcap(repeat(repeat('{unit}', 1000), 6000) COLLATE "de-x-icu") = ''"""
 
     def measure_statement(timeout_ms):
         connection.execute(f"SET statement_timeout = {timeout_ms}")
