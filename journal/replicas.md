@@ -13,9 +13,12 @@ many more copies that cannot slow a commit. [The manual](../docs/replicas.md) de
 | `replication/tree/stream_follower`, `parent_selector`, `tree_plan` | The child's side |
 | `replication/tree/history_check` | Whether a child's log is a prefix of the parent's |
 | `replication/tree/replica_registry`, `tree_context` | The registry, one row that every node polls five times a second |
+| `replication/ordering/origin`, `unlogged_barriers` | The voters' `Origin`, which now needs only a boot, the live epoch and a way to complete barriers |
+| `replication/tree/gateway_link`, `replica_router`, `voter_gateway` | A replica's link to a voter, and what voters do with its submissions and calls |
+| `replication/ordering/replica_leases` | Which replicas' processes hold locks like members of the view |
 | `transport/tree_network` | A `Network` with one TLS connection per child, on the peer port |
 
-The protocol has two messages. A `FollowRequest` carries the child's whole state five times a second, and a `StreamUpdate` carries
+The tree has two messages. A `FollowRequest` carries the child's whole state five times a second, and a `StreamUpdate` carries
 entries and the parent's whole state. So a loss needs no retransmission logic: a child that sees a gap starts a new subscription.
 
 ## Invariants
@@ -27,7 +30,10 @@ entries and the parent's whole state. So a loss needs no retransmission logic: a
 | A barrier covers every earlier acknowledgement | The parent starts a barrier of its own after the request arrives. No later barrier joins a requested round | `replica_barrier_skips_quorum`, `BarrierRoundsTest` |
 | A restart never takes back what was served | The log is synced only every 200 ms, so a process passes one barrier before it serves | `replica_skips_start_barrier` |
 | Entries outside the cluster's history are never overwritten or served | The cluster's identifier and the opening of the last entry's epoch are compared for each subscription, each process of the parent, and each checkpoint | `HistoryCheckTest`, `test_replica_with_abandoned_commits_keeps_them` |
-| A replica cannot vote or write | Its certificate's role gets no packet key. A voter passes its messages only to the `StreamServer` | `ReplicaCertificateReachesOnlyTheTree` |
+| A replica cannot vote or acknowledge | Its certificate's role gets no packet key. A voter passes its messages only to the `StreamServer` and the `ReplicaRouter` | `ReplicaCertificateReachesOnlyTheTree` |
+| A read-only replica has nothing ordered | Its gateway names it from its certificate, and the sequencer checks its own registry | `read_only_replica_submits` |
+| A submission takes effect at most once | The origin's counters, as on a voter. A gateway keeps nothing | Unique markers in the scenario `replicas` |
+| A replica gives up an advisory lock before the sequencer does | Its lease ends 3 s after a time at which the sequencer had a quorum. Any sequencer waits 6 s from its last message, or from its own start | `replica_outlives_lease`, `replica_lease_is_not_renewed` |
 | No replica slows a voter | 8 children at most, 8 MiB outstanding each, pins that yield, and catch-up within the transfer budget | `test_full_voter_prefers_lower_indexes`; the other three have no test |
 
 ## Decisions
@@ -48,9 +54,15 @@ If the parent has forgotten the child's epoch and evicted its entry, the child i
 
 **A recovered log is not trusted to be stable** until a parent has confirmed its last entry, because the directory may have been a voter's.
 
-**A replica needs `read_only = true`.** Without the key it is meant to forward writes, so accepting its absence now would change a file's meaning later.
+**Submissions go straight to a voter, not up the tree.** The first design relayed them, with a limit per subtree. But a read-only parent could then submit in the name of a writable child,
+each level would add a hop and a point of failure, and replies would need paths through the tree. The price is one TLS connection and four lease requests a second from each replica at the sequencer.
+Only outcomes use the tree, because they are entries: a flag in `FollowRequest` lifts the 20 ms interval along one path, and the other branches keep it.
 
-**`pg_locks` was incomplete after a restart,** because the lock client asks for a listing with a marker. That one marker now travels as a flag of a barrier.
+**A writable replica without a lease refuses reads too.** It could go on serving them, but its sessions would then need a third state, and a balancer would keep sending writers there. It now fails exactly as a voter does.
+
+**A new sequencer recognizes a replica's locks by a node name that is in no view.** It may not have read the registry yet. A removed voter's locks therefore last a little longer.
+
+**`pg_locks` was incomplete after a restart,** because the lock client asks for a listing with a marker. On a read-only replica, that one marker travels as a flag of a barrier.
 
 ## Measurements
 
@@ -73,15 +85,11 @@ Not measured: 100 replicas, the peak rate, delayed or lossy links, and the cost 
 
 ## Not built
 
-- **Forwarded writes and lock requests, and with them replication slots.** A slot takes a cluster lock and commits its position. `Origin` still needs `GroupMember`;
-  `OutcomeReceiver` is where it attaches to a replica's applier. Relays must pass `SubmissionBatch` up and `SubmissionGap` down, and `ClusterLoad` down. `Sequencer::accept_batch()` needs a limit
-  per subtree. `LockService` frees the locks of a boot outside the view, so it needs a lease per replica that survives a failover. The registry then needs `read_only`, for the voters to enforce;
-  today they accept no submission from any replica.
-- Calls between nodes: `quorate.sessions`, statistics of all nodes, and signals omit the replicas.
+- Replication slots on a read-only replica. A slot takes a cluster lock and commits its position.
 - Compressing once. A parent compresses for each child in another site.
 - Congestion control for long lossy links. The links use the host's TCP default.
 - Empty replicas that start together do not wait for their planned parent's snapshot, so up to 8 take one from each voter, across sites. `node add` adds one at a time.
 - A periodic `verify` starts its scan on all replicas at once.
-- The supervisors of schema changes and subscriptions also run on a replica, where their commits and locks are refused.
+- Compressing submissions, and fairness between replicas while the sequencer refuses their batches.
 - A slow replica does not send its clients away, and a stalled applier does not end its process.
 - The main simulator's faults (rolled-back disks, full disks, membership changes, skewed clocks) do not reach replicas. The scenario `replicas` is separate.

@@ -77,6 +77,15 @@ void warn_about_differences(const Configuration& configuration, const NodeStatus
   }
   for (const NodeStatus& node : status.value("replicas", NodeStatus::array())) {
     unmatched_nodes[node["name"]] = {node["name"], node["site"], node["peer_address"], 0};
+    const auto configured =
+        std::ranges::find(configuration.nodes, node.value("name", ""), &NodeConfiguration::name);
+    if (configured != configuration.nodes.end() &&
+        node["is_read_only"] != configured->is_read_only) {
+      fmt::print(stderr,
+                 "quorate: warning: the cluster has read_only = {0} for replica {1}; run `quorate "
+                 "node update --node {1}`\n",
+                 !configured->is_read_only, configured->name);
+    }
   }
   for (const NodeConfiguration& node : configuration.nodes) {
     const auto entry = unmatched_nodes.extract(node.name);
@@ -247,7 +256,8 @@ void initialize_cluster(const Configuration& configuration, const std::string& a
   fmt::print("Initialized cluster {} with {} nodes\n", configuration.cluster_name, voters.size());
   // Only warns, as wait_for_password() does.
   for (const NodeDescriptor& replica : configuration.get_replica_descriptors()) {
-    if (const auto change = change_replica(client, {.node = replica}); change.ok()) {
+    if (const auto change = change_replica(client, make_registration(configuration, replica.name));
+        change.ok()) {
       fmt::print("Registered replica {}\n", replica.name);
     } else {
       fmt::print(stderr, "quorate: warning: run `quorate node add --node {}`: {}\n", replica.name,

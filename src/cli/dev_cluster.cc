@@ -112,7 +112,7 @@ std::string format_configuration(const DevClusterOptions& options,
   port = options.base_port + 30;
   for (const auto& [name, site] : assign_names_and_sites(options.replica_count)) {
     add_node("replica-" + name, site, std::exchange(port, port + 3), 1);
-    text += "kind = \"replica\"\nread_only = true\n";
+    text += "kind = \"replica\"\n";
   }
   return text;
 }

@@ -372,7 +372,7 @@ class CommandLine {
     up->add_option("--nodes", options.node_count, "Spread over east, central and west")
         ->check(CLI::Range(1, 9));
     up->add_option("--replicas", options.replica_count,
-                   "Read-only replicas; each takes 3 more ports")
+                   "Nodes without a vote; each takes 3 more ports")
         ->check(CLI::Range(std::size_t{0}, max_replica_count));
     up->add_option("--host", options.host, "The address to listen on");
     up->add_option("--base-port", options.base_port, "The first of 30 ports, and the first for SQL")

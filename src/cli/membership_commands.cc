@@ -99,8 +99,13 @@ void apply_change(ClusterClient& client, const ChangeNodeRequest& request) {
 void apply_replica_change(ClusterClient& client, const ChangeReplicaRequest& request) {
   require_ok(change_replica(client, request).status());
   wait_until(5s, [&] {
-    return is_registered_replica(client.find_synced_node(), request.node.name) !=
-           request.is_removal;
+    for (const NodeStatus& node :
+         client.find_synced_node().value("replicas", NodeStatus::array())) {
+      if (node["name"] == request.node.name) {
+        return !request.is_removal && node["is_read_only"] == request.is_read_only;
+      }
+    }
+    return request.is_removal;
   });
 }
 
@@ -121,7 +126,7 @@ void add_replica(const Configuration& configuration, const NodeDescriptor& descr
     return status;
   };
   fetch_replica_status();
-  apply_replica_change(client, {.node = descriptor});
+  apply_replica_change(client, make_registration(configuration, descriptor.name));
   fmt::print("Added replica {} to cluster {}; waiting for it to catch up\n", descriptor.name,
              configuration.cluster_name);
   wait_until(Duration::max(), [&] { return fetch_replica_status()["state"] == "synced"; });
@@ -129,6 +134,12 @@ void add_replica(const Configuration& configuration, const NodeDescriptor& descr
 }
 
 }  // namespace
+
+ChangeReplicaRequest make_registration(const Configuration& configuration,
+                                       const std::string& replica_name) {
+  const NodeConfiguration& node = configuration.get_node(replica_name);
+  return {.node = node.to_descriptor(), .is_read_only = node.is_read_only};
+}
 
 absl::StatusOr<SequenceNumber> change_replica(ClusterClient& client,
                                               const ChangeReplicaRequest& request) {
@@ -198,7 +209,7 @@ void update_node(const Configuration& configuration, const std::string& node_nam
                          node_name);
   }
   if (is_replica) {
-    apply_replica_change(client, {.node = descriptor});
+    apply_replica_change(client, make_registration(configuration, node_name));
   } else {
     apply_change(client, {.node = descriptor});
   }

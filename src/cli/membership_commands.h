@@ -18,6 +18,8 @@ void confirm_node(const Configuration& configuration, const std::string& node_na
 // The node need not be running, nor be in the file.
 void remove_node(const Configuration& configuration, const std::string& node_name);
 
+[[nodiscard]] ChangeReplicaRequest make_registration(const Configuration& configuration,
+                                                     const std::string& replica_name);
 // Repeats the request on a synced voter while the cluster is unavailable, for a limited time.
 absl::StatusOr<SequenceNumber> change_replica(ClusterClient& client,
                                               const ChangeReplicaRequest& request);

@@ -4,7 +4,7 @@
 
 #include "common/status_macros.h"
 #include "replication/commit_tracer.h"
-#include "replication/ordering/outcome_receiver.h"
+#include "replication/ordering/origin.h"
 
 namespace quorate {
 namespace {
@@ -14,7 +14,7 @@ constexpr int max_task_count = 2;
 
 }  // namespace
 
-Applier::Applier(const Dependencies& dependencies, OutcomeReceiver& origin, CommitTracer& tracer,
+Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
                  MarkerHandler handle_marker, absl::AnyInvocable<void()> handle_log_gap)
     : parts_(dependencies),
       origin_(origin),

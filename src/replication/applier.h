@@ -18,7 +18,7 @@
 namespace quorate {
 
 class CommitTracer;
-class OutcomeReceiver;
+class Origin;
 
 // Feeds stable batches to the storage, from the cache or else from the log, and
 // completes the origin's submissions from the same thread. It does not wait for the local log's
@@ -37,7 +37,7 @@ class Applier {
     ReplicaCounters& counters;
   };
 
-  Applier(const Dependencies& dependencies, OutcomeReceiver& origin, CommitTracer& tracer,
+  Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
           MarkerHandler handle_marker, absl::AnyInvocable<void()> handle_log_gap);
 
   void apply_stable_batches();
@@ -96,7 +96,7 @@ class Applier {
   void complete_apply(absl::StatusOr<ReplayResult> result);
 
   Dependencies parts_;
-  OutcomeReceiver& origin_;
+  Origin& origin_;
   CommitTracer& tracer_;
   MarkerHandler handle_marker_;
   absl::AnyInvocable<void()> handle_log_gap_;

@@ -10,7 +10,7 @@
 
 #include "group/group_member.h"
 #include "replication/messages.h"
-#include "replication/submission.h"
+#include "replication/ordering/unlogged_barriers.h"
 
 namespace quorate {
 
@@ -19,7 +19,7 @@ namespace quorate {
 // its applied view reported after the round began. See journal/unlogged-barriers.md.
 //
 // Belongs to the protocol thread.
-class BarrierTracker {
+class BarrierTracker final : public UnloggedBarriers {
  public:
   struct AppliedState {
     const StorageState& storage;
@@ -29,12 +29,9 @@ class BarrierTracker {
   // `group` must outlive the tracker.
   explicit BarrierTracker(const GroupMember& group) : group_(group) {}
 
-  // False if a log entry is the faster or the only way to complete such a barrier.
-  [[nodiscard]] bool can_complete(BarrierScope scope, MonotonicTime current_time) const;
-  void add_barrier(BarrierScope scope, OutcomeCallback callback);
-  // Later barriers wait until the returned callback has been invoked, on any thread. The markers
-  // must get their outcomes in the order of these calls.
-  [[nodiscard]] OutcomeCallback track_marker(OutcomeCallback callback);
+  [[nodiscard]] bool can_complete(BarrierScope scope, MonotonicTime current_time) const override;
+  void add_barrier(BarrierScope scope, OutcomeCallback callback) override;
+  [[nodiscard]] OutcomeCallback track_marker(OutcomeCallback callback) override;
 
   // Returns the request for all peers, if one is due.
   [[nodiscard]] std::optional<PositionRequest> take_request(MonotonicTime current_time);
@@ -45,8 +42,8 @@ class BarrierTracker {
   // because this node reaches the sequencer but no quorum.
   [[nodiscard]] std::vector<OutcomeCallback> complete_barriers(const AppliedState& applied,
                                                                MonotonicTime current_time);
-  void abandon_barriers(OutcomeKind refusal);
-  [[nodiscard]] bool is_idle() const { return rounds_.empty() && clock_waits_.empty(); }
+  void abandon_barriers(OutcomeKind refusal) override;
+  [[nodiscard]] bool is_idle() const override { return rounds_.empty() && clock_waits_.empty(); }
 
  private:
   struct ClockWait {

@@ -12,6 +12,17 @@ constexpr double catch_up_pressure = 0.45;
 // falls behind and leaves `synced`.
 constexpr double max_minority_pressure = 0.9;
 
+}  // namespace
+
+std::string_view find_resource_name(std::string_view name) {
+  for (const std::string_view known : {"compaction", "flush", "disk_space", "lag", "catch_up"}) {
+    if (known == name) {
+      return known;
+    }
+  }
+  return {};
+}
+
 void add_pressure(const std::string& node_name, const MemberLoad& member, Duration max_lag,
                   ClusterLoad& cluster) {
   const auto raise_pressure = [&](double pressure, std::string_view resource) {
@@ -30,8 +41,6 @@ void add_pressure(const std::string& node_name, const MemberLoad& member, Durati
     raise_pressure(catch_up_pressure, "catch_up");
   }
 }
-
-}  // namespace
 
 ClusterLoad compute_cluster_load(const View& view, const std::map<NodeId, MemberLoad>& members,
                                  Duration max_lag) {

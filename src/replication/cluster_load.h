@@ -42,6 +42,13 @@ struct MemberLoad {
   bool is_disk_stalled = false;
 };
 
+// Raises the pressure of `cluster` to that of `member`.
+void add_pressure(const std::string& node_name, const MemberLoad& member, Duration max_lag,
+                  ClusterLoad& cluster);
+
+// The literal that equals `name`, for ClusterLoad::limiting_resource. Empty if there is none.
+[[nodiscard]] std::string_view find_resource_name(std::string_view name);
+
 // `members` has the reachable nodes, this one included. At `max_lag` a node leaves `synced`.
 [[nodiscard]] ClusterLoad compute_cluster_load(const View& view,
                                                const std::map<NodeId, MemberLoad>& members,

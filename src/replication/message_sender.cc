@@ -5,27 +5,28 @@
 namespace quorate {
 namespace {
 
-Channel select_channel(const PeerMessage& message) {
-  if (const auto* group_message = std::get_if<GroupMessage>(&message)) {
-    return std::holds_alternative<LiveBatch>(*group_message) ? Channel::stream : Channel::control;
-  }
-  if (std::holds_alternative<FetchNotice>(message) ||
-      std::holds_alternative<GrantNotice>(message) ||
-      std::holds_alternative<PositionRequest>(message) ||
-      std::holds_alternative<PositionReply>(message)) {
+template <typename Type, typename... Types>
+constexpr bool is_any_of = (std::is_same_v<Type, Types> || ...);
+
+template <typename Message>
+Channel select_channel(const Message& message) {
+  if constexpr (is_any_of<Message, PeerMessage, RoutedMessage::Body>) {
+    return std::visit([](const auto& alternative) { return select_channel(alternative); }, message);
+  } else if constexpr (std::is_same_v<Message, RoutedMessage>) {
+    return select_channel(message.body);
+  } else if constexpr (std::is_same_v<Message, GroupMessage>) {
+    return std::holds_alternative<LiveBatch>(message) ? Channel::stream : Channel::control;
+  } else if constexpr (is_any_of<Message, FetchNotice, GrantNotice, PositionRequest, PositionReply,
+                                 FollowRequest, LeaseRequest, LeaseReply, ConnectedReplicas>) {
     return Channel::control;
-  }
-  if (const auto* direct = std::get_if<DirectMessage>(&message)) {
+  } else if constexpr (std::is_same_v<Message, DirectMessage>) {
     // A large one would delay the commits.
     constexpr std::size_t max_stream_payload_size = std::size_t{64} << 10U;
-    return direct->payload.size() <= max_stream_payload_size ? Channel::stream : Channel::transfer;
+    return message.payload.size() <= max_stream_payload_size ? Channel::stream : Channel::transfer;
+  } else {
+    return is_any_of<Message, SubmissionBatch, SubmissionGap, RelayedBatch> ? Channel::stream
+                                                                            : Channel::transfer;
   }
-  if (std::holds_alternative<SubmissionBatch>(message) ||
-      std::holds_alternative<SubmissionGap>(message) ||
-      std::holds_alternative<RelayedBatch>(message)) {
-    return Channel::stream;
-  }
-  return Channel::transfer;
 }
 
 }  // namespace

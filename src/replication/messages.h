@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <variant>
@@ -7,6 +8,7 @@
 
 #include "group/messages.h"
 #include "locking/lock_messages.h"
+#include "replication/cluster_load.h"
 #include "storage/storage.h"
 
 namespace quorate {
@@ -225,10 +227,13 @@ struct FollowRequest {
   bool needs_barrier_time = false;
   // The parent submits a LockListing before that barrier.
   bool needs_lock_listing = false;
+  // The sender or a descendant has recently submitted, so the parent sends each entry at once.
+  bool awaits_outcomes = false;
 
   void serialize(auto& archive) {
     archive(subscription_id, request_number, send_time, is_probe, log_end, applied_sequence_number,
-            is_synced, accepts_entries, barrier_round, needs_barrier_time, needs_lock_listing);
+            is_synced, accepts_entries, barrier_round, needs_barrier_time, needs_lock_listing,
+            awaits_outcomes);
   }
 };
 
@@ -273,12 +278,65 @@ struct StreamUpdate {
   }
 };
 
+// From a replica to the sequencer, at intervals.
+struct LeaseRequest {
+  // On the sender's monotonic clock.
+  Duration send_time{0};
+  bool is_lagging = false;
+
+  void serialize(auto& archive) { archive(send_time, is_lagging); }
+};
+
+// From the sequencer to the other voters, and in a LeaseReply. See TreeStatus::connected_indexes.
+struct ConnectedReplicas {
+  std::vector<std::uint8_t> indexes;
+
+  void serialize(auto& archive) { archive(indexes); }
+};
+
+struct LeaseReply {
+  // Of the request.
+  BootId boot;
+  Epoch epoch;
+  // Absent for a read-only replica. Otherwise a time on its clock, no later than the request, at
+  // which no later epoch had begun. See ReplicaLeases.
+  std::optional<Duration> lease_start;
+  ConnectedReplicas connected;
+  ClusterLoad load;
+
+  void serialize(auto& archive) {
+    auto pressure = std::bit_cast<std::uint64_t>(load.pressure);
+    std::string resource(load.limiting_resource);
+    archive(boot, epoch, lease_start, connected, pressure, load.limiting_node, resource,
+            load.new_data_capacity, load.log_capacity, load.fullest_node, load.has_small_commits,
+            load.view_id, load.round_trip_sum);
+    load.pressure = std::bit_cast<double>(pressure);
+    load.limiting_resource = find_resource_name(resource);
+  }
+};
+
+// A message from or about a replica, which voters pass on. See ReplicaRouter.
+struct RoutedMessage {
+  using Body = std::variant<LeaseRequest, LeaseReply, SubmissionBatch, SubmissionGap, GrantNotice,
+                            DirectMessage, ConnectedReplicas>;
+
+  // Zero for the sequencer.
+  NodeId destination;
+  Body body;
+  // The first voter assigns these three.
+  NodeId source;
+  BootId source_boot;
+  std::uint8_t hop_count = 0;
+
+  void serialize(auto& archive) { archive(destination, body, source, source_boot, hop_count); }
+};
+
 using PeerMessage =
     std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
                  ManifestRequest, ManifestReply, ChunkRequest, ChunkReply, FetchNotice,
                  RelayedBatch, DirectMessage, PositionRequest, PositionReply, BoundedFetchRequest,
                  GrantNotice, CheckpointChecksumRequest, CheckpointChecksumReply, FollowRequest,
-                 StreamUpdate>;
+                 StreamUpdate, RoutedMessage>;
 
 // One network message.
 struct Envelope {

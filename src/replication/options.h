@@ -29,6 +29,8 @@ struct ReplicaOptions {
   std::vector<NodeDescriptor> replicas;
   // Whether this node is one of those.
   bool is_tree_replica = false;
+  // For such a node: it submits nothing, even if the registry allows that.
+  bool is_read_only = false;
   // The source of boot, incarnation and cluster identifiers. Must differ on every start.
   std::uint64_t random_seed = 0;
   GroupOptions group;

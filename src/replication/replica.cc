@@ -66,6 +66,8 @@ void Voter::start_protocol() {
     stream_server_.emplace(StreamServer::Dependencies{options_, thread_, group_, tree_context_,
                                                       environment_, cache_, applier_,
                                                       transfer_budget_, leases_, counters_, *this});
+    router_.emplace(ReplicaRouter::Dependencies{thread_, group_, tree_context_, sender_,
+                                                *environment_.tree_network});
     environment_.tree_network->set_receiver([this](NodeId sender, const SharedBytes& bytes) {
       run_event([&] { handle_child_message(sender, bytes); });
     });
@@ -115,7 +117,9 @@ void Voter::handle_tick() {
   group_.handle_tick();
   if (stream_server_) {
     tree_context_.read_registry_if_due();
+    announce_connected_replicas();
     status_publisher_.set_tree_status({.children = stream_server_->summarize_children(),
+                                       .connected_indexes = tree_context_.list_connected_indexes(),
                                        .registry = tree_context_.get_registry()});
   }
   start_disk_maintenance();
@@ -158,65 +162,58 @@ void Voter::handle_message(NodeId sender, const SharedBytes& bytes) {
         sender_.send_message(sender, FetchReply{.request = fetch.request, .is_refused = true});
       }
     };
-    std::visit(Overloaded{
-                   [](GroupMessage&) {},
-                   // These two belong to the tree.
-                   [](FollowRequest&) {},
-                   [](StreamUpdate&) {},
-                   [&](SubmissionBatch& batch) {
-                     update_sequencer();
-                     if (!sequencer_ || !is_configured) {
-                       return;
-                     }
-                     if (const auto gap = sequencer_->accept_batch(sender, envelope.sender_boot,
-                                                                   std::move(batch))) {
-                       sender_.send_message(sender, *gap);
-                     }
-                   },
-                   [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
-                   [&](DirectMessage& message) {
-                     if (is_configured && hooks_.handle_direct_message) {
-                       hooks_.handle_direct_message(sender, message.payload);
-                     }
-                   },
-                   [&](PositionRequest& request) {
-                     if (const auto reply = origin_.get_barrier_tracker().make_reply(request);
-                         reply && is_replica) {
-                       sender_.send_message(sender, *reply);
-                     }
-                   },
-                   [&](PositionReply& reply) {
-                     origin_.get_barrier_tracker().handle_reply(sender, reply);
-                   },
-                   [&](GrantNotice& notice) { handle_grant_notice(notice); },
-                   [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
-                   [&](FetchRequest& request) { handle_fetch({request, {UINT64_MAX}}); },
-                   [&](BoundedFetchRequest& request) { handle_fetch(request); },
-                   [&](ManifestRequest& request) {
-                     if (is_replica) {
-                       donor_.handle_request(sender, request, applier_.get_sequence_number());
-                     } else {
-                       sender_.send_message(sender, ManifestReply{});
-                     }
-                   },
-                   [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
-                   [&](CheckpointChecksumRequest& poll) { donor_.handle_request(sender, poll); },
-                   [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
-               },
-               envelope.message);
+    std::visit(
+        Overloaded{
+            [](GroupMessage&) {},
+            // These two belong to the tree.
+            [](FollowRequest&) {},
+            [](StreamUpdate&) {},
+            [&](SubmissionBatch& batch) {
+              update_sequencer();
+              if (!sequencer_ || !is_configured) {
+                return;
+              }
+              if (const auto gap =
+                      sequencer_->accept_batch(sender, envelope.sender_boot, std::move(batch))) {
+                sender_.send_message(sender, *gap);
+              }
+            },
+            [&](RoutedMessage& message) {
+              if (is_configured && router_) {
+                handle_routed_message(router_->handle_voter_message(sender, std::move(message)));
+              }
+            },
+            [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
+            [&](DirectMessage& message) {
+              if (is_configured && hooks_.handle_direct_message) {
+                hooks_.handle_direct_message(sender, message.payload);
+              }
+            },
+            [&](PositionRequest& request) {
+              if (const auto reply = barriers_.make_reply(request); reply && is_replica) {
+                sender_.send_message(sender, *reply);
+              }
+            },
+            [&](PositionReply& reply) { barriers_.handle_reply(sender, reply); },
+            [&](GrantNotice& notice) { handle_grant_notice(notice); },
+            [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
+            [&](FetchRequest& request) { handle_fetch({request, {UINT64_MAX}}); },
+            [&](BoundedFetchRequest& request) { handle_fetch(request); },
+            [&](ManifestRequest& request) {
+              if (is_replica) {
+                donor_.handle_request(sender, request, applier_.get_sequence_number());
+              } else {
+                sender_.send_message(sender, ManifestReply{});
+              }
+            },
+            [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
+            [&](CheckpointChecksumRequest& poll) { donor_.handle_request(sender, poll); },
+            [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
+        },
+        envelope.message);
   } catch (const DecodeError& error) {
     spdlog::error("dropping a malformed message: sender={} error=\"{}\"",
                   group_.get_node_name(sender), error.what());
-  }
-}
-
-// Nothing that a child sends reaches the group, the sequencer or the log.
-void Voter::handle_child_message(NodeId sender, const SharedBytes& bytes) {
-  try {
-    stream_server_.value().handle_message(sender, decode_message(bytes));
-  } catch (const DecodeError& error) {
-    spdlog::error("dropping a malformed message: sender={} error={:?}",
-                  tree_context_.get_node_name(sender), std::string_view(error.what()));
   }
 }
 
@@ -263,7 +260,7 @@ void Voter::run_step() {
   perform_group_effects();
   send_grant_notices();
   if (stream_server_) {
-    stream_server_->send_due_updates(/*depth=*/0);
+    stream_server_->send_due_updates(/*depth=*/0, /*receives_each_batch=*/true);
   }
   administration_.poll_operations();
   trace_commits();
@@ -345,8 +342,6 @@ void Voter::update_peers() {
 }
 
 void Voter::submit(Submission submission, OutcomeCallback callback, BarrierScope barrier_scope) {
-  QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
-                 submission.get_size());
   if (inbox_.push({std::move(submission), std::move(callback), barrier_scope})) {
     post_deferrable_event([this](MonotonicTime time) { inbox_time_ = time; });
   }
@@ -374,7 +369,7 @@ void Voter::drain_inbox() {
 }
 
 void Voter::update_barriers() {
-  if (const auto request = origin_.get_barrier_tracker().take_request(thread_.current_time)) {
+  if (const auto request = barriers_.take_request(thread_.current_time)) {
     std::vector<NodeId> destinations;
     for (const auto& [node, peer] : group_.get_peers()) {
       if (peer.is_reachable()) {
@@ -383,12 +378,15 @@ void Voter::update_barriers() {
     }
     sender_.send_message(destinations, *request);
   }
-  origin_.complete_barriers({applier_.get_state(), applier_.get_view()}, thread_.current_time);
+  origin_.add_logged_barriers(barriers_.complete_barriers(
+      {applier_.get_state(), applier_.get_view()}, thread_.current_time));
 }
 
 void Voter::send_submissions() {
   const GroupIdentity& identity = group_.get_identity();
-  while (std::optional<SubmissionBatch> batch = origin_.take_batch(thread_.current_time)) {
+  const auto live_epoch =
+      group_.has_live_sequencer() ? std::optional(group_.get_promised_epoch()) : std::nullopt;
+  while (auto batch = origin_.take_batch(live_epoch, thread_.current_time)) {
     if (!sequencer_) {
       sender_.send_message(group_.get_sequencer(), *std::move(batch));
     } else if (const auto gap =
@@ -412,6 +410,10 @@ void Voter::send_grant_notices() {
       if (peer.get_boot() == boot) {
         sender_.send_message(node, notice);
       }
+    }
+    const auto& leases = sequencer_->get_leases().get_leases();
+    if (const auto lease = leases.find(boot); lease != leases.end() && router_) {
+      router_->send_message(make_node_id(lease->second.node_name), notice);
     }
   }
 }
@@ -502,29 +504,33 @@ ReplicaStatus Voter::get_status() const {
   return status_publisher_.get_status();
 }
 
-void Voter::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
+void Replica::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
   submit({write_set.is_staged ? SubmissionKind::staged_write_set : SubmissionKind::write_set,
           SharedBytes(std::move(write_set.read_set)), SharedBytes(std::move(write_set.mutations))},
-         std::move(callback));
+         std::move(callback), {});
 }
 
-void Voter::submit_forwarded_request(std::string request, OutcomeCallback callback) {
+void Replica::submit_forwarded_request(std::string request, OutcomeCallback callback) {
   submit({.kind = SubmissionKind::forwarded_request, .body = SharedBytes(std::move(request))},
-         std::move(callback));
+         std::move(callback), {});
 }
 
-void Voter::submit_marker(std::string payload, OutcomeCallback callback) {
+void Replica::submit_marker(std::string payload, OutcomeCallback callback) {
   submit({.kind = SubmissionKind::marker, .body = SharedBytes(std::move(payload))},
-         std::move(callback));
+         std::move(callback), {});
 }
 
-void Voter::submit_barrier(BarrierScope scope, OutcomeCallback callback) {
+void Replica::submit_barrier(BarrierScope scope, OutcomeCallback callback) {
   submit({.kind = SubmissionKind::barrier}, std::move(callback), scope);
 }
 
 void Voter::send_direct_message(NodeId destination, std::string payload) {
   thread_.post_event([this, destination, payload = std::move(payload)]() mutable {
-    sender_.send_message(destination, DirectMessage{std::move(payload)});
+    if (router_ && tree_context_.find_registered_replica(destination) != nullptr) {
+      router_->send_message(destination, DirectMessage{std::move(payload)});
+    } else {
+      sender_.send_message(destination, DirectMessage{std::move(payload)});
+    }
   });
 }
 

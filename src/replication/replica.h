@@ -24,6 +24,7 @@ class Snapshot;
 class Storage;
 struct GrantNotice;
 struct QueuedLock;
+struct Submission;
 
 // Everything nondeterministic that a replica uses. All of it must outlive the replica.
 struct ReplicaEnvironment {
@@ -100,6 +101,8 @@ class Replica {
   virtual void set_forwarded_request_handler(ForwardedRequestHandler handler) = 0;
   virtual void start() = 0;
 
+  // One atomic load. A replica's kind follows the registry.
+  [[nodiscard]] virtual NodeKind get_kind() const = 0;
   // Cheap. Serve clients only while it is `synced`, and read it before the snapshot.
   [[nodiscard]] virtual NodeState get_state() const = 0;
   // True while the node is non_primary and was synced directly before, so that its storage holds a
@@ -118,14 +121,14 @@ class Replica {
   [[nodiscard]] virtual ReplicaStatus get_status() const = 0;
 
   // Precondition: at most max_submission_size bytes, as for the next two.
-  virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
+  void submit_write_set(WriteSet write_set, OutcomeCallback callback);
   // Runs `request` through the sequencer's ForwardedRequestHandler, with at most one effect.
-  virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
+  void submit_forwarded_request(std::string request, OutcomeCallback callback);
   // Orders `payload` for every node's handle_marker.
-  virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;
+  void submit_marker(std::string payload, OutcomeCallback callback);
   // After `committed`, the storage satisfies `scope`, and this node's earlier markers have their
   // outcomes. The other outcomes are not_primary and not_synced.
-  virtual void submit_barrier(BarrierScope scope, OutcomeCallback callback) = 0;
+  void submit_barrier(BarrierScope scope, OutcomeCallback callback);
   // Bypasses the log. The message may be lost.
   virtual void send_direct_message(NodeId destination, std::string payload) = 0;
   // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and
@@ -171,6 +174,10 @@ class Replica {
                        SequenceNumber yielding_sequence_number) = 0;
   // Joiners prefer other donors to a degraded node. Precondition: start() has been called.
   virtual void set_degraded(bool is_degraded) = 0;
+
+ private:
+  virtual void submit(Submission submission, OutcomeCallback callback,
+                      BarrierScope barrier_scope) = 0;
 };
 
 }  // namespace quorate

@@ -6,6 +6,7 @@
 
 #include "replication/administration.h"
 #include "replication/applier.h"
+#include "replication/barrier_tracker.h"
 #include "replication/deferred_events.h"
 #include "replication/disk_maintenance.h"
 #include "replication/gap_reporter.h"
@@ -19,6 +20,7 @@
 #include "replication/replica.h"
 #include "replication/transfer/donor.h"
 #include "replication/transfer/joiner.h"
+#include "replication/tree/replica_router.h"
 #include "replication/tree/stream_server.h"
 #include "transport/network.h"
 
@@ -33,16 +35,13 @@ class Voter final : public Replica {
 
   void set_forwarded_request_handler(ForwardedRequestHandler handler) override;
   void start() override;
+  [[nodiscard]] NodeKind get_kind() const override { return NodeKind::voter; }
   [[nodiscard]] NodeState get_state() const override;
   [[nodiscard]] bool can_serve_stale_reads() const override;
   [[nodiscard]] ClusterVersion get_cluster_version() const override;
   [[nodiscard]] WallTime estimate_earliest_time() const override;
   [[nodiscard]] WallTime estimate_lifetime_start() const override;
   [[nodiscard]] ReplicaStatus get_status() const override;
-  void submit_write_set(WriteSet write_set, OutcomeCallback callback) override;
-  void submit_forwarded_request(std::string request, OutcomeCallback callback) override;
-  void submit_marker(std::string payload, OutcomeCallback callback) override;
-  void submit_barrier(BarrierScope scope, OutcomeCallback callback) override;
   void send_direct_message(NodeId destination, std::string payload) override;
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(
       SequenceNumber after, SequenceNumber through) const override;
@@ -65,13 +64,15 @@ class Voter final : public Replica {
 
  private:
   void start_protocol();
-  void submit(Submission submission, OutcomeCallback callback, BarrierScope barrier_scope = {});
+  void submit(Submission submission, OutcomeCallback callback, BarrierScope barrier_scope) override;
   void run_event(absl::FunctionRef<void()> handle_event);
   void read_clock();
   void handle_tick();
   void start_disk_maintenance();
   void handle_message(NodeId sender, const SharedBytes& bytes);
   void handle_child_message(NodeId sender, const SharedBytes& bytes);
+  void handle_routed_message(std::optional<RoutedMessage> message);
+  void announce_connected_replicas();
   void handle_relayed_batch(const RelayedBatch& batch);
   void run_step();
   void trace_commits();
@@ -103,10 +104,14 @@ class Voter final : public Replica {
   LagMeter lag_meter_{thread_.current_time, 2 * options_.max_lag};
   ReplicaCounters counters_;
   NodeLoad load_;
+  // For the replicas.
+  ClusterLoad cluster_load_;
 
   CommitTracer tracer_{counters_.stage_histograms};
   GapReporter gap_reporter_{group_};
-  Origin origin_{options_, group_, environment_.storage.get_applied_state().position.epoch};
+  BarrierTracker barriers_{group_};
+  Origin origin_{options_, group_.get_identity().boot, barriers_,
+                 environment_.storage.get_applied_state().position.epoch};
   Applier applier_{{options_, thread_, group_, environment_.log, environment_.storage,
                     environment_.apply_executor, cache_, lag_meter_, counters_},
                    origin_,
@@ -137,7 +142,12 @@ class Voter final : public Replica {
       {options_, thread_, group_, environment_.log, lag_meter_, counters_, load_},
       applier_,
       transfer_progress_,
-      std::move(hooks_.handle_cluster_load)};
+      [this](ClusterLoad load) {
+        cluster_load_ = load;
+        if (hooks_.handle_cluster_load) {
+          hooks_.handle_cluster_load(std::move(load));
+        }
+      }};
   NodeStateTracker node_state_{{options_, thread_, group_, environment_.clock, lag_meter_, load_,
                                 applier_, joiner_, origin_, transfer_progress_, status_publisher_},
                                std::move(hooks_.handle_state_change),
@@ -146,8 +156,11 @@ class Voter final : public Replica {
       {options_, thread_, group_}, applier_, origin_, node_state_, status_publisher_};
   PeerDirectory peer_directory_{{options_, thread_, group_, environment_.network}};
   std::optional<Sequencer> sequencer_;
-  // Unless the environment lacks a tree_network.
+  // Both exist unless the environment lacks a tree_network.
   std::optional<StreamServer> stream_server_;
+  std::optional<ReplicaRouter> router_;
+  std::uint64_t announced_lease_version_ = 0;
+  MonotonicTime next_announcement_time_;
 
   bool is_step_posted_ = false;
   DeferredEvents deferred_events_;

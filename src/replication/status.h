@@ -74,10 +74,14 @@ struct RegisteredReplica {
   NodeDescriptor descriptor;
   // Like ViewNode::index, and distinct from those.
   std::uint8_t index = 0;
+  // The voters drop its submissions.
+  bool is_read_only = false;
 
   bool operator==(const RegisteredReplica&) const = default;
-  void serialize(auto& archive) { archive(descriptor, index); }
+  void serialize(auto& archive) { archive(descriptor, index, is_read_only); }
 };
+
+enum class NodeKind : std::uint8_t { voter, replica, read_only_replica };
 
 // Ascending by index.
 using ReplicaRegistry = std::vector<RegisteredReplica>;
@@ -95,6 +99,10 @@ struct TreeStatus {
   bool has_diverged = false;
   std::uint64_t parent_change_count = 0;
   std::vector<PeerSummary> children;
+  // The voter through which a replica reaches the sequencer. Empty while none answers.
+  std::string gateway_name;
+  // The indexes of the replicas whose heartbeats have recently reached the sequencer.
+  std::vector<std::uint8_t> connected_indexes;
   // Null until it has been read.
   std::shared_ptr<const ReplicaRegistry> registry;
 };

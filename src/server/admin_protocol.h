@@ -200,8 +200,9 @@ struct ChangeReplicaRequest {
   using Response = SequenceNumber;
   NodeDescriptor node;
   bool is_removal = false;
+  bool is_read_only = false;
 
-  void serialize(auto& archive) { archive(node, is_removal); }
+  void serialize(auto& archive) { archive(node, is_removal, is_read_only); }
 };
 
 using AdminRequest =

@@ -116,14 +116,15 @@ absl::StatusOr<SequenceNumber> change_replica(const AdminService::Dependencies& 
     return absl::FailedPreconditionError(
         fmt::format("{} is a voter of the cluster; remove it before adding it as a replica", name));
   } else {
-    QUORATE_RETURN_IF_ERROR(register_replica(registry, request.node));
+    QUORATE_RETURN_IF_ERROR(register_replica(registry, request.node, request.is_read_only));
   }
   transaction.put(replica_registry_key, encode(registry));
-  audit_command(transaction, node.name, "NODE CHANGE",
-                request.is_removal
-                    ? "remove replica " + name
-                    : fmt::format("configure replica {} with site={} peer_address={}", name,
-                                  request.node.site, request.node.peer_address));
+  audit_command(
+      transaction, node.name, "NODE CHANGE",
+      request.is_removal
+          ? "remove replica " + name
+          : fmt::format("configure replica {} with site={} peer_address={} read_only={}", name,
+                        request.node.site, request.node.peer_address, request.is_read_only));
   return transaction.commit();
 } catch (const TransactionError& error) {
   // The request is idempotent, so the client repeats it.

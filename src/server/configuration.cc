@@ -375,9 +375,6 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
                                                     : std::nullopt;
       });
   reader.read_boolean("read_only", node.is_read_only);
-  if (node.is_replica && !node.is_read_only) {
-    reader.reject_value("kind", "a replica does not forward writes, so it needs read_only = true");
-  }
   node.weight = node.is_replica ? 0 : 1;
   reader.read_integer("weight", node.weight, 0, 1000);
   if (node.is_replica && node.weight != 0) {

@@ -166,6 +166,7 @@ ReplicaOptions Node::make_replica_options() const {
                          .nodes = configuration_.get_descriptors(),
                          .replicas = configuration_.get_replica_descriptors(),
                          .is_tree_replica = node_.is_replica,
+                         .is_read_only = node_.is_read_only,
                          .random_seed = generate_random_id(),
                          .log_retention_byte_count = node_.settings.log_retention_size,
                          .max_slot_retention_byte_count = node_.settings.max_slot_retention_size,
@@ -466,7 +467,7 @@ NodeReport Node::collect_report() const {
           .backups = admin_service_->get_backup_statistics(),
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget,
-          .is_read_only = node_.is_read_only,
+          .is_read_only = node_.is_read_only || replica_->get_kind() == NodeKind::read_only_replica,
           .is_drained = drain_controller_->is_draining(),
           .is_degraded = degradation_monitor_->is_degraded(),
           .peer_health = degradation_monitor_->list_peer_health()};

@@ -61,6 +61,7 @@ Json describe_tree(const TreeStatus& tree) {
   Json children = Json::array();
   std::ranges::transform(tree.children, std::back_inserter(children), &PeerSummary::name);
   return {{"parent", tree.parent_name.empty() ? Json() : Json(tree.parent_name)},
+          {"gateway", tree.gateway_name.empty() ? Json() : Json(tree.gateway_name)},
           {"depth", tree.depth},
           {"children", std::move(children)},
           {"has_diverged", tree.has_diverged},
@@ -70,11 +71,13 @@ Json describe_tree(const TreeStatus& tree) {
 Json describe_replicas(const TreeStatus& tree) {
   Json replicas = Json::array();
   if (tree.registry) {
-    for (const auto& [descriptor, index] : *tree.registry) {
+    for (const auto& [descriptor, index, is_read_only] : *tree.registry) {
       replicas.push_back({{"name", descriptor.name},
                           {"site", descriptor.site},
                           {"peer_address", descriptor.peer_address},
-                          {"index", index}});
+                          {"index", index},
+                          {"is_read_only", is_read_only},
+                          {"is_connected", std::ranges::count(tree.connected_indexes, index) > 0}});
     }
   }
   return replicas;
@@ -162,7 +165,7 @@ std::vector<MemberSummary> summarize_replicas(const ReplicaStatus& status,
   if (!status.tree.registry) {
     return replicas;
   }
-  for (const auto& [descriptor, index] : *status.tree.registry) {
+  for (const auto& [descriptor, index, is_read_only] : *status.tree.registry) {
     MemberSummary& replica = replicas.emplace_back(MemberSummary{descriptor, "unknown"});
     const auto child = std::ranges::find(status.tree.children, descriptor.name, &PeerSummary::name);
     if (descriptor.name == local_name) {

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "common/codec.h"
+#include "replication/tree/replica_registry.h"
 #include "runtime/one_shot_event.h"
 #include "sql/session/monitoring/peer_requests.h"
 
@@ -51,6 +52,13 @@ std::optional<PeerMessage> make_request_message(std::uint64_t call_id, const std
   return std::nullopt;
 }
 
+// Such a node may end no other node's session.
+bool is_read_only_replica(const ReplicaStatus& status, NodeId node) {
+  const RegisteredReplica* replica =
+      status.tree.registry ? find_replica(*status.tree.registry, node) : nullptr;
+  return replica != nullptr && replica->is_read_only;
+}
+
 }  // namespace
 
 struct PeerCalls::Call {
@@ -66,22 +74,38 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
   const std::uint64_t call_id = next_call_id_++;
   const auto message = make_request_message(call_id, request, replica_.get_cluster_version());
   Call call;
+  const auto add_callee = [&](NodeId node, const std::string& name, bool is_reachable,
+                              bool is_member) {
+    std::string error = "did not answer in time";
+    if (!message) {
+      error = "cannot be asked until every node is upgraded";
+    } else if (!is_reachable) {
+      error = "is unreachable";
+    } else {
+      call.pending_indexes[node] = call.replies.size();
+    }
+    call.replies.push_back({.node_name = name, .error = std::move(error), .is_member = is_member});
+  };
   for (const ViewNode& node : status.view.nodes) {
     if (node.id == local_node_ || (node_index && node.index != node_index)) {
       continue;
     }
     const auto peer = std::ranges::find(status.peers, node.descriptor.name, &PeerSummary::name);
-    std::string error = "did not answer in time";
-    if (!message) {
-      error = "cannot be asked until every node is upgraded";
-    } else if (peer == status.peers.end() || !peer->is_reachable) {
-      error = "is unreachable";
-    } else {
-      call.pending_indexes[node.id] = call.replies.size();
+    const auto is_member = static_cast<bool>(node.member_boot);
+    const bool is_reachable = status.tree.is_replica
+                                  ? is_member && !status.tree.gateway_name.empty()
+                                  : peer != status.peers.end() && peer->is_reachable;
+    add_callee(node.id, node.descriptor.name, is_reachable, is_member);
+  }
+  const ReplicaRegistry no_replicas;
+  for (const RegisteredReplica& replica :
+       status.tree.registry ? *status.tree.registry : no_replicas) {
+    const NodeId node = make_node_id(replica.descriptor.name);
+    if (node == local_node_ || (node_index && replica.index != node_index)) {
+      continue;
     }
-    call.replies.push_back({.node_name = node.descriptor.name,
-                            .error = std::move(error),
-                            .is_member = static_cast<bool>(node.member_boot)});
+    const bool is_connected = std::ranges::count(status.tree.connected_indexes, replica.index) > 0;
+    add_callee(node, replica.descriptor.name, is_connected, /*is_member=*/is_connected);
   }
   if (!call.pending_indexes.empty()) {
     std::unique_lock lock(mutex_);
@@ -118,9 +142,13 @@ void PeerCalls::handle_message(sql::Engine& engine, DegradationMonitor& monitor,
   } else {
     thread_.post([this, &engine, sender, call_id = call.call_id,
                   request = decode<sql::PeerRequest>(call.payload)] {
-      const CallMessage response{.is_reply = true,
-                                 .call_id = call_id,
-                                 .payload = sql::serve_peer_request(engine.get_state(), request)};
+      const bool is_refused = std::holds_alternative<sql::SignalSessionRequest>(request) &&
+                              is_read_only_replica(replica_.get_status(), sender);
+      const CallMessage response{
+          .is_reply = true,
+          .call_id = call_id,
+          .payload =
+              is_refused ? encode(false) : sql::serve_peer_request(engine.get_state(), request)};
       replica_.send_direct_message(sender, encode(PeerMessage(response)));
     });
   }

@@ -15,9 +15,7 @@ class ReplicaChannel final : public CommitChannel {
   [[nodiscard]] bool can_serve_stale_reads() const override {
     return replica_.can_serve_stale_reads();
   }
-  [[nodiscard]] bool is_tree_replica() const override {
-    return replica_.get_status().tree.is_replica;
-  }
+  [[nodiscard]] NodeKind get_kind() const override { return replica_.get_kind(); }
   [[nodiscard]] ClusterVersion get_cluster_version() const override {
     return replica_.get_cluster_version();
   }

@@ -17,8 +17,7 @@ class CommitChannel {
 
   [[nodiscard]] virtual NodeState get_state() const = 0;
   [[nodiscard]] virtual bool can_serve_stale_reads() const = 0;
-  // If so, it refuses writes and lock requests.
-  [[nodiscard]] virtual bool is_tree_replica() const { return false; }
+  [[nodiscard]] virtual NodeKind get_kind() const { return NodeKind::voter; }
   [[nodiscard]] virtual ClusterVersion get_cluster_version() const {
     return latest_cluster_version;
   }

@@ -145,6 +145,10 @@ void TransactionManager::handle_state_change(NodeState node_state) {
   report_state_change(services_->lock_client, node_state);
 }
 
+NodeKind TransactionManager::get_node_kind() const {
+  return services_->channel->get_kind();
+}
+
 LockClient& TransactionManager::get_lock_client() const {
   return services_->lock_client;
 }

@@ -25,6 +25,7 @@ class ReplayWorker;
 struct PredictedRead;
 class Replica;
 class Storage;
+enum class NodeKind : std::uint8_t;
 enum class NodeState : std::uint8_t;
 
 // One per node. Thread-safe. Must outlive its transactions.
@@ -61,6 +62,7 @@ class TransactionManager {
   void handle_state_change(NodeState node_state);
   // For add_lock_hooks().
   [[nodiscard]] LockClient& get_lock_client() const;
+  [[nodiscard]] NodeKind get_node_kind() const;
 
   // Waits until this node has applied its earlier lock commands, or has given them up. An
   // interruption of `client`, which may be null, ends the wait without an error.

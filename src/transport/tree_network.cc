@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -25,13 +26,15 @@ constexpr Duration handshake_timeout = std::chrono::seconds(5);
 // Both ends send several messages a second.
 constexpr Duration receive_timeout = std::chrono::seconds(30);
 constexpr Duration failure_log_interval = std::chrono::seconds(10);
-// A child sends only requests.
-constexpr std::size_t max_request_byte_count = std::size_t{64} << 10U;
+// From a replica. The largest is a batch that ends with a submission of the maximum size.
+constexpr std::size_t max_request_byte_count = std::size_t{32} << 20U;
 
 struct Link {
   NodeId peer;
   bool is_outbound = false;
   std::shared_ptr<TlsConnection> connection;
+  // These pass the other messages, so that a bulk load delays no lease.
+  std::deque<SharedBytes> control_messages;
   std::deque<SharedBytes> messages;
   std::size_t queued_byte_count = 0;
   // True during the handshake too.
@@ -75,11 +78,11 @@ class TlsTreeNetwork final : public TreeNetwork {
     });
   }
 
-  void send(std::span<const NodeId> destinations, Channel /*channel*/,
-            SharedBytes message) override {
+  void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override {
     for (const NodeId destination : destinations) {
-      asio::post(*io_context_,
-                 [this, destination, message] { queue_message(destination, message); });
+      asio::post(*io_context_, [this, destination, channel, message] {
+        queue_message(destination, channel, message);
+      });
     }
   }
 
@@ -90,7 +93,12 @@ class TlsTreeNetwork final : public TreeNetwork {
     }
     {
       const std::scoped_lock lock(failures_mutex_);
-      failed_peers_.clear();
+      // A peer that was absent starts without a failure.
+      std::erase_if(failed_peers_, [&](NodeId peer) {
+        return !addresses.contains(peer) || !listed_peers_.contains(peer);
+      });
+      const auto ids = std::views::keys(addresses);
+      listed_peers_ = {ids.begin(), ids.end()};
     }
     asio::post(*io_context_, [this, addresses = std::move(addresses)] {
       for (const auto& [peer, address] : std::exchange(addresses_, addresses)) {
@@ -127,14 +135,14 @@ class TlsTreeNetwork final : public TreeNetwork {
     if (const MonotonicTime current_time = SystemClock().get_monotonic_time();
         current_time >= next_log_time_) {
       next_log_time_ = current_time + failure_log_interval;
-      spdlog::info("the link to a parent has failed: node={} reason={:?}",
+      spdlog::info("the link to a parent or gateway has failed: node={} reason={:?}",
                    addresses_.at(link->peer).name, reason);
     }
     const std::scoped_lock lock(failures_mutex_);
     failed_peers_.insert(link->peer);
   }
 
-  void queue_message(NodeId destination, const SharedBytes& message) {
+  void queue_message(NodeId destination, Channel channel, const SharedBytes& message) {
     const auto address = addresses_.find(destination);
     const bool is_outbound = address != addresses_.end();
     if (is_outbound && !links_.contains({destination, true})) {
@@ -152,7 +160,7 @@ class TlsTreeNetwork final : public TreeNetwork {
       return;
     }
     Link& link = *entry->second;
-    link.messages.push_back(message);
+    (channel == Channel::control ? link.control_messages : link.messages).push_back(message);
     link.queued_byte_count += message.size();
     if (!std::exchange(link.is_writing, true)) {
       spawn_task(*io_context_, write_messages(entry->second));
@@ -178,9 +186,11 @@ class TlsTreeNetwork final : public TreeNetwork {
 
   asio::awaitable<void> write_messages(std::shared_ptr<Link> link) {
     try {
-      for (; !link->messages.empty(); link->messages.pop_front()) {
-        co_await link->connection->write_frame(link->messages.front().get_view());
-        link->queued_byte_count -= link->messages.front().size();
+      while (!link->control_messages.empty() || !link->messages.empty()) {
+        auto& queue = link->control_messages.empty() ? link->messages : link->control_messages;
+        co_await link->connection->write_frame(queue.front().get_view());
+        link->queued_byte_count -= queue.front().size();
+        queue.pop_front();
       }
       link->is_writing = false;
     } catch (const ConnectionError& error) {
@@ -212,6 +222,8 @@ class TlsTreeNetwork final : public TreeNetwork {
   const std::shared_ptr<DeliveryQueue> deliveries_;
   mutable std::mutex failures_mutex_;
   std::set<NodeId> failed_peers_;
+  // Those of the last set_peers().
+  std::set<NodeId> listed_peers_;
   // Held while another thread than the protocol thread uses or destroys io_context_.
   std::mutex context_mutex_;
   HostResolver resolver_;

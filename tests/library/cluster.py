@@ -307,11 +307,11 @@ class Cluster:
         self._all_nodes.append(node)
         return node
 
-    def define_replica(self, site: str) -> Node:
-        """Like define_node, but adds a read-only node of kind "replica" to `replicas`."""
+    def define_replica(self, site: str, is_read_only: bool = True) -> Node:
+        """Like define_node, but adds a node of kind "replica" to `replicas`."""
         node = self.define_node(site)
         self.replicas.append(self.nodes.pop())
-        node.settings |= {"kind": "replica", "read_only": True}
+        node.settings |= {"kind": "replica", "read_only": is_read_only}
         return node
 
     def write_configuration(self) -> None:

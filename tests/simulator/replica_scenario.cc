@@ -1,10 +1,14 @@
 #include "replica_scenario.h"
 
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "common/codec.h"
 #include "common/mutation.h"
 #include "log/log.h"
+#include "replication/lock_wiring.h"
+#include "replication/message_codec.h"
 #include "replication/replica.h"
 #include "replication/tree/replica_registry.h"
 #include "simulated_file_system.h"
@@ -23,6 +27,13 @@ constexpr std::size_t node_count = 8;
 constexpr std::string_view counter_key = "counter";
 // ReplicaOptions::max_lag, the time in which a voter notices that it is cut off, and a margin.
 constexpr Duration max_staleness = 3s;
+
+constexpr std::string_view refused_payload = "of a read-only replica";
+
+// The first is the parent of a writable replica. The second's own file would let it write.
+bool is_read_only(std::size_t index) {
+  return index == 3 || index == 5;
+}
 
 // The count, and a random number that tells two histories apart.
 using Counter = std::pair<std::uint64_t, std::uint64_t>;
@@ -101,6 +112,11 @@ struct Process {
   TreeEndpoint tree_endpoint;
   std::unique_ptr<Log> log;
   std::unique_ptr<Replica> replica;
+  std::unique_ptr<LockClient> lock_client;
+  // Of the one advisory lock for which all nodes compete.
+  std::shared_ptr<const LockTicket> ticket;
+  // Since that request.
+  bool has_changed_state = false;
 };
 
 struct Machine {
@@ -110,6 +126,8 @@ struct Machine {
   std::unique_ptr<Process> process;
   bool is_paused = false;
   std::uint64_t served_count = 0;
+  // Of its last committed marker.
+  Duration commit_time{0};
 };
 
 class ReplicaScenario {
@@ -125,17 +143,25 @@ class ReplicaScenario {
     create_cluster();
     for (int fault_count = 0; fault_count < 12; ++fault_count) {
       inject_fault();
-      run_load(draw_duration(random_, 0s, random_.draw_percent(30) ? 6s : 1s));
+      run_load(draw_duration(random_, 0s, random_.draw_percent(30) ? 9s : 1s));
       if (random_.draw_percent(40)) {
         repair_nodes();
       }
     }
     repair_nodes();
+    has_idle_holders_ = false;
+    const Duration repair_time = scheduler_.get_time();
     const std::uint64_t expected_count = get_acknowledged_count(scheduler_.get_time()) + 1;
     wait_until("every replica serves a new commit", [&] {
       run_load(20ms);
       return std::all_of(machines_.begin() + voter_count, machines_.end(),
                          [&](const auto& each) { return each.served_count >= expected_count; });
+    });
+    wait_until("every writable replica commits", [&] {
+      run_load(20ms);
+      return std::ranges::all_of(std::views::iota(voter_count, node_count), [&](std::size_t index) {
+        return is_read_only(index) || machines_[index].commit_time > repair_time;
+      });
     });
     wait_until("one copy of the log enters each site", [&] { return has_one_copy_per_site(); });
     return {.fingerprint = scheduler_.get_fingerprint(),
@@ -160,6 +186,7 @@ class ReplicaScenario {
     process.log = Log::open(*machine.log_directory, {.segment_size = 2000}).value();
     ReplicaOptions options{.node_name = std::string(get_node_name(index)),
                            .is_tree_replica = index >= voter_count,
+                           .is_read_only = index == 3,
                            .random_seed = random_.draw_bits(),
                            .batch_cache_byte_count = 2000,
                            .log_retention_byte_count = log_retention_byte_count_};
@@ -171,7 +198,22 @@ class ReplicaScenario {
                              report_violation("progress", fmt::format("n{} has stopped: {}", index,
                                                                       status.ToString()));
                            },
-                       .handle_log_gap = [this] { ++snapshot_count_; }};
+                       .handle_state_change =
+                           [&process](NodeState state) {
+                             process.has_changed_state = true;
+                             report_state_change(*process.lock_client, state);
+                           },
+                       .handle_marker =
+                           [this, &process](std::string_view payload, const auto& snapshot) {
+                             if (!process.lock_client->handle_marker(payload)) {
+                               record_marker(std::string(payload), snapshot->get_sequence_number());
+                             }
+                           }};
+    add_lock_hooks(hooks, [&process]() -> LockClient& { return *process.lock_client; });
+    hooks.handle_log_gap = [this, &process] {
+      ++snapshot_count_;
+      process.lock_client->handle_log_gap();
+    };
     const auto& [protocol, log, apply, background] = process.threads;
     process.replica =
         Replica::open(options,
@@ -180,6 +222,8 @@ class ReplicaScenario {
                        &machine.runtime_directory, "boot", &process.tree_endpoint},
                       std::move(hooks))
             .value();
+    process.lock_client = std::make_unique<LockClient>(random_.draw_bits(),
+                                                       make_lock_submit_function(*process.replica));
     process.replica->start();
   }
 
@@ -205,7 +249,7 @@ class ReplicaScenario {
   void create_cluster() {
     ReplicaRegistry registry;
     for (std::size_t index = voter_count; index < node_count; ++index) {
-      register_replica(registry, make_descriptor(index)).IgnoreError();
+      register_replica(registry, make_descriptor(index), is_read_only(index)).IgnoreError();
     }
     wait_until("the cluster is created", [&] {
       get_replica(0).initialize_cluster([](const absl::Status&) {});
@@ -228,7 +272,7 @@ class ReplicaScenario {
   void inject_fault() {
     const std::size_t index = random_.draw_below(node_count);
     const NodeSet nodes(random_.draw_bits());
-    const std::uint64_t kind = random_.draw_below(9);
+    const std::uint64_t kind = random_.draw_below(11);
     spdlog::info("simulator: fault={} node=n{} nodes={}", kind, index, nodes.to_string());
     if (kind < 2) {
       crash_node(index);
@@ -248,6 +292,14 @@ class ReplicaScenario {
                             .max_extra_delay = 3s});
     } else if (kind == 4) {
       tree_.set_links_cut(nodes, ~nodes, true);
+    } else if (kind == 10) {
+      restart_below_outdated_parent();
+    } else if (kind == 9) {
+      repair_nodes();
+      run_load(2s);
+      // They may still follow the read-only replicas, but have no gateway.
+      tree_.set_links_cut(NodeSet().set(4).set(6).set(7), NodeSet((1U << voter_count) - 1), true);
+      run_load(has_idle_holders_ ? 8s : 0s);
     } else {
       // With the last kinds, replicas follow a voter that the others have left behind.
       const NodeSet side = kind < 7 ? nodes : NodeSet().set(index % voter_count);
@@ -256,6 +308,18 @@ class ReplicaScenario {
         network->set_links_cut(~side, side, true);
       }
     }
+  }
+
+  // n5 serves entries from another parent, and loses them. Its planned parent n3 still lacks them.
+  void restart_below_outdated_parent() {
+    const NodeSet parent = NodeSet().set(3);
+    tree_.set_links_cut(parent, NodeSet().set(4).set(5), true);
+    run_load(2s);
+    tree_.set_links_cut(~parent, parent, true);
+    run_load(draw_duration(random_, 50ms, 300ms));
+    tree_.set_links_cut(parent | NodeSet().set(5), parent | NodeSet().set(5), false);
+    crash_node(5);
+    start_node(5);
   }
 
   void repair_nodes() {
@@ -291,10 +355,20 @@ class ReplicaScenario {
         }
         if (index >= voter_count) {
           check_replica(index, count);
-        } else if (random_.draw_percent(30)) {
+        }
+        use_lock(index);
+        // Only its lease then keeps its lock.
+        if (has_idle_holders_ && index >= voter_count && machine.process->ticket) {
+          continue;
+        }
+        if (random_.draw_percent(index < voter_count ? 30 : 10) && !is_read_only(index)) {
           increment_counter(index, count);
         }
+        if (random_.draw_percent(10)) {
+          submit_marker(index);
+        }
       }
+      check_lock_holders();
     }
   }
 
@@ -321,6 +395,81 @@ class ReplicaScenario {
             acknowledged_counts_[time] = count + 1;
           }
         });
+  }
+
+  // Unlike a write-set, a marker would commit twice if it were ordered twice.
+  void submit_marker(std::size_t index) {
+    if (is_read_only(index)) {
+      submit_without_permission(index);
+      return;
+    }
+    const std::string payload = fmt::format("marker {}", random_.draw_bits());
+    get_replica(index).submit_marker(payload, [=, this](const Outcome& outcome) {
+      if (outcome.kind == OutcomeKind::committed) {
+        machines_[index].commit_time = scheduler_.get_time();
+        QUORATE_EXPECT(marker_positions_.contains(payload), "P1", "{} of n{} is lost", payload,
+                       index);
+      } else if (outcome.kind != OutcomeKind::unknown) {
+        refused_payloads_.insert(payload);
+        QUORATE_EXPECT(!marker_positions_.contains(payload), "P2",
+                       "{} of n{} is refused, but applied", payload, index);
+      }
+    });
+  }
+
+  // The second way is that of a replica which ignores the registry.
+  void submit_without_permission(std::size_t index) {
+    get_replica(index).submit_marker(std::string(refused_payload), [](const Outcome&) {});
+    const SubmissionBatch batch{
+        .epoch = get_replica(index).get_status().promised_epoch,
+        .lowest_pending_counter = 1,
+        .first_counter = 1,
+        .submissions = {{SubmissionKind::marker, {}, SharedBytes(std::string(refused_payload))}}};
+    const NodeId voter = make_node_id(get_node_name(random_.draw_below(voter_count)));
+    const RoutedMessage message{.body = batch, .source = make_node_id(get_node_name(4))};
+    for (const PeerMessage& variant : {PeerMessage(batch), PeerMessage(message)}) {
+      machines_[index].process->tree_endpoint.send({&voter, 1}, Channel::stream,
+                                                   encode_message(BootId{index}, variant));
+    }
+  }
+
+  void record_marker(const std::string& payload, SequenceNumber batch_end) {
+    QUORATE_EXPECT(!refused_payloads_.contains(payload), "P2", "the refused marker {:?} is applied",
+                   payload);
+    QUORATE_EXPECT(marker_positions_.try_emplace(payload, batch_end).first->second == batch_end,
+                   "P2", "{} is applied twice", payload);
+  }
+
+  void use_lock(std::size_t index) {
+    Process& process = *machines_[index].process;
+    if (!process.ticket) {
+      if (!is_read_only(index) && random_.draw_percent(5)) {
+        process.has_changed_state = false;
+        process.ticket = process.lock_client->acquire_lock(
+            {{.owner_number = process.lock_client->reserve_number(),
+              .kind = LockKind::advisory,
+              .intervals = {KeyInterval::from_keys("\xFF", "\xFF")}}},
+            [](LockState) {});
+      }
+      return;
+    }
+    const LockState state = process.ticket->state;
+    QUORATE_EXPECT(state <= LockState::granted || process.has_changed_state || index < voter_count,
+                   "lock-loss", "n{} has stayed synced, but lost its lock", index);
+    if (state > LockState::granted ||
+        (state == LockState::granted && random_.draw_below(mean_hold_step_count_) == 0)) {
+      process.lock_client->release_lock(std::exchange(process.ticket, nullptr)->number);
+    }
+  }
+
+  void check_lock_holders() {
+    const auto holder_count = std::ranges::count_if(machines_, [](const Machine& machine) {
+      const Process* process = machine.process.get();
+      return process != nullptr && process->replica->get_state() == NodeState::synced &&
+             process->ticket && process->ticket->state == LockState::granted;
+    });
+    QUORATE_EXPECT(holder_count <= 1, "lock-exclusion", "{} synced nodes hold the advisory lock",
+                   holder_count);
   }
 
   [[nodiscard]] std::uint64_t get_acknowledged_count(Duration time) const {
@@ -375,10 +524,15 @@ class ReplicaScenario {
   SimulatedNetwork mesh_{scheduler_, 15ms, /*carries_packets=*/false};
   SimulatedNetwork tree_{scheduler_, 15ms, /*carries_packets=*/false};
   const std::uint64_t log_retention_byte_count_ = random_.draw_percent(50) ? 0 : 1'000'000;
+  const std::uint64_t mean_hold_step_count_ = random_.draw_percent(50) ? 30 : 1000;
+  bool has_idle_holders_ = random_.draw_percent(50);
   // What any node has shown, by count.
   std::map<std::uint64_t, std::uint64_t> counters_;
   // By time.
   std::map<Duration, std::uint64_t> acknowledged_counts_;
+  // The last entry of each applied marker's batch.
+  std::map<std::string, SequenceNumber> marker_positions_;
+  std::set<std::string> refused_payloads_{std::string(refused_payload)};
   std::uint64_t snapshot_count_ = 0;
   std::array<Machine, node_count> machines_;
 };

@@ -43,8 +43,10 @@ EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& gro
       discarded_sequence_number_(opening_sequence_number) {
   locks_.inherit_locks(std::move(locks.logged));
   for (const auto& [key, lock] : locks.stored) {
-    if (const auto time =
-            absences.find_absence_start_time(lock.boot, group.get_log().get_latest_view())) {
+    // A replica is in no view, so only this epoch can tell since when it is absent.
+    const View& view = group.get_log().get_latest_view();
+    if (const auto time = absences.find_absence_start_time(lock.boot, view);
+        time && view.find_node(make_node_id(lock.node_name)) != nullptr) {
       locks_.set_absence_start_time(lock.boot, *time);
     }
   }
@@ -56,7 +58,7 @@ EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& gro
 }
 
 std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
-                                MonotonicTime current_time) {
+                                const ReplicaLeases& leases, MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
   QUORATE_ASSERT(
       is_active_ && group.get_promised_epoch() == epoch_,
@@ -78,6 +80,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
     order_open_batches();
   }
   set_timestamp(times);
+  update_lock_members(group.get_log().get_latest_view(), leases);
   update_locks(group, current_time);
   for (const AcceptedSubmission& accepted : submissions) {
     order_submission(accepted);
@@ -199,16 +202,29 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   append_lock_effects();
 }
 
-void EntryOrderer::update_locks(const GroupMember& group, MonotonicTime current_time) {
-  const View& view = group.get_log().get_latest_view();
-  if (view.view_id != lock_view_id_) {
-    lock_view_id_ = view.view_id;
-    MemberNames members;
-    for (const ViewNode& node : view.nodes) {
-      members[node.member_boot] = node.descriptor.name;
-    }
-    locks_.set_members(std::move(members));
+void EntryOrderer::update_lock_members(const View& view, const ReplicaLeases& leases) {
+  if (view.view_id == lock_view_id_ && leases.get_version() == lease_version_) {
+    return;
   }
+  lock_view_id_ = view.view_id;
+  lease_version_ = leases.get_version();
+  MemberNames members;
+  for (const auto& [boot, lease] : leases.get_leases()) {
+    if (!lease.is_read_only) {
+      members[boot] = lease.node_name;
+      locks_.set_lagging(boot, lease.is_lagging);
+      if (lease.index != 0) {
+        locks_.record_promise(boot);
+      }
+    }
+  }
+  for (const ViewNode& node : view.nodes) {
+    members[node.member_boot] = node.descriptor.name;
+  }
+  locks_.set_members(std::move(members));
+}
+
+void EntryOrderer::update_locks(const GroupMember& group, MonotonicTime current_time) {
   if (group.get_log().get_stable_view().cluster_version >= ClusterVersion::v6) {
     locks_.set_epoch(epoch_);
   }

@@ -14,6 +14,7 @@
 #include "replication/expiry_clock.h"
 #include "replication/messages.h"
 #include "replication/options.h"
+#include "replication/ordering/replica_leases.h"
 
 namespace quorate {
 
@@ -47,7 +48,7 @@ class EntryOrderer final : public OrderingService {
   // Orders `submissions`, none of them a forwarded request, and hands everything ordered to the
   // group, followed by any view change. Returns the number of bytes. Precondition: can_order().
   std::size_t flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
-                    MonotonicTime current_time);
+                    const ReplicaLeases& leases, MonotonicTime current_time);
   // Moves the timestamp of the open batches and of later entries to the present. Returns false if
   // an open batch needs its timestamp, and so must be flushed first.
   [[nodiscard]] bool try_advance_timestamp(const GroupMember& group);
@@ -109,6 +110,7 @@ class EntryOrderer final : public OrderingService {
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
                             KeyIntervalSet spans);
+  void update_lock_members(const View& view, const ReplicaLeases& leases);
   void update_locks(const GroupMember& group, MonotonicTime current_time);
   void order_lock_command(SubmissionId id, std::string_view payload);
   void order_expiry_skip(SubmissionId id, std::string_view payload);
@@ -132,6 +134,7 @@ class EntryOrderer final : public OrderingService {
   LockService locks_;
   // The view that locks_ knows. Zero before the first flush.
   std::uint64_t lock_view_id_ = 0;
+  std::uint64_t lease_version_ = 0;
   SequenceNumber last_sequence_number_;
   // Of the open batches. Their verdicts are valid for any expiry clock below open_batch_expiry_.
   WallTime timestamp_;

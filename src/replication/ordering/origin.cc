@@ -25,11 +25,6 @@ void Origin::add_submissions(std::vector<LocalSubmission> submissions, Monotonic
   add_logged_barriers(std::move(logged_barriers));
 }
 
-void Origin::complete_barriers(const BarrierTracker::AppliedState& applied,
-                               MonotonicTime current_time) {
-  add_logged_barriers(barriers_.complete_barriers(applied, current_time));
-}
-
 void Origin::add_logged_barriers(std::vector<OutcomeCallback> callbacks) {
   if (callbacks.empty()) {
     return;
@@ -43,11 +38,11 @@ void Origin::add_logged_barriers(std::vector<OutcomeCallback> callbacks) {
                       }});
 }
 
-std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
+std::optional<SubmissionBatch> Origin::take_batch(std::optional<Epoch> live_epoch,
+                                                  MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
   check_counters();
-  if (pending_.empty() || applied_epoch_ != group_.get_promised_epoch() ||
-      !group_.has_live_sequencer()) {
+  if (pending_.empty() || applied_epoch_ != live_epoch) {
     return std::nullopt;
   }
   SubmissionBatch batch{.epoch = applied_epoch_,
@@ -83,9 +78,8 @@ std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
 void Origin::handle_gap(const SubmissionGap& gap, MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
   // Every message behind a lost one reports the same gap.
-  if (gap.epoch == applied_epoch_ && gap.boot == group_.get_identity().boot &&
-      gap.expected_counter >= first_counter_ && gap.expected_counter < send_counter_ &&
-      current_time >= next_resend_time_) {
+  if (gap.epoch == applied_epoch_ && gap.boot == boot_ && gap.expected_counter >= first_counter_ &&
+      gap.expected_counter < send_counter_ && current_time >= next_resend_time_) {
     send_counter_ = gap.expected_counter;
     next_resend_time_ = current_time + options_.resend_timeout;
   }

@@ -4,14 +4,13 @@
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "group/group_member.h"
-#include "replication/barrier_tracker.h"
 #include "replication/commit_stages.h"
 #include "replication/messages.h"
 #include "replication/options.h"
-#include "replication/ordering/outcome_receiver.h"
+#include "replication/ordering/unlogged_barriers.h"
 #include "replication/submission.h"
 
 namespace quorate {
@@ -28,25 +27,28 @@ struct LocalSubmission {
 // never ordered, and never will be.
 //
 // The applier's thread calls complete_submissions(), and the protocol thread everything else.
-class Origin final : public OutcomeReceiver {
+class Origin {
  public:
-  // `options` and `group` must outlive the origin.
-  Origin(const ReplicaOptions& options, const GroupMember& group, Epoch applied_epoch)
-      : options_(options), group_(group), applied_epoch_(applied_epoch) {}
+  // `options` and `barriers` must outlive the origin.
+  Origin(const ReplicaOptions& options, BootId boot, UnloggedBarriers& barriers,
+         Epoch applied_epoch)
+      : options_(options), boot_(boot), barriers_(barriers), applied_epoch_(applied_epoch) {}
 
   void add_submissions(std::vector<LocalSubmission> submissions, MonotonicTime current_time);
-  [[nodiscard]] BarrierTracker& get_barrier_tracker() { return barriers_; }
-  void complete_barriers(const BarrierTracker::AppliedState& applied, MonotonicTime current_time);
-  // Returns the next message for the sequencer, if one is due.
-  [[nodiscard]] std::optional<SubmissionBatch> take_batch(MonotonicTime current_time);
+  // They share one entry.
+  void add_logged_barriers(std::vector<OutcomeCallback> callbacks);
+  // Returns the next message for the sequencer of `live_epoch`, if one is due. Pass nullopt while
+  // no sequencer answers.
+  [[nodiscard]] std::optional<SubmissionBatch> take_batch(std::optional<Epoch> live_epoch,
+                                                          MonotonicTime current_time);
   void handle_gap(const SubmissionGap& gap, MonotonicTime current_time);
   // Takes outcomes by counter. Returns the times of the first of them, unless it was abandoned.
   std::optional<SubmissionTimes> complete_submissions(
-      std::span<std::pair<std::uint64_t, Outcome>> outcomes) override;
+      std::span<std::pair<std::uint64_t, Outcome>> outcomes);
   // Call it after the outcomes of the entries applied.
-  void set_applied_epoch(Epoch epoch) override;
+  void set_applied_epoch(Epoch epoch);
   // Ends every submission: with `unknown` if it may have an effect, otherwise with `refusal`.
-  void abandon_submissions(OutcomeKind refusal) override;
+  void abandon_submissions(OutcomeKind refusal);
 
   [[nodiscard]] bool awaits_log_entry() const {
     const std::scoped_lock lock(mutex_);
@@ -65,16 +67,14 @@ class Origin final : public OutcomeReceiver {
     std::uint64_t sent_count = 0;
   };
 
-  // They share one entry.
-  void add_logged_barriers(std::vector<OutcomeCallback> callbacks);
   [[nodiscard]] std::uint64_t get_end_counter() const { return first_counter_ + pending_.size(); }
   [[nodiscard]] PendingSubmissions take_pending();
   // On the protocol thread. Precondition: mutex_ is held.
   void check_counters() const;
 
   const ReplicaOptions& options_;
-  const GroupMember& group_;
-  BarrierTracker barriers_{group_};
+  const BootId boot_;
+  UnloggedBarriers& barriers_;
   Epoch applied_epoch_;
   // The first submission that was never sent.
   std::uint64_t unsent_counter_ = 1;

@@ -1,6 +1,7 @@
 #include "replication/ordering/sequencer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/assert.h"
 #include "common/status_macros.h"
@@ -64,16 +65,50 @@ std::optional<SubmissionGap> Sequencer::accept_batch(NodeId sender, BootId boot,
        index < batch.submissions.size(); ++index) {
     has_new_request_ |= batch.submissions[index].kind == SubmissionKind::forwarded_request;
     has_urgent_request_ = has_urgent_request_ || is_urgent(sender, batch.submissions[index]);
+    accepted_byte_count_ += batch.submissions[index].get_size();
     accepted_.push_back({{boot, expected_counter++}, std::move(batch.submissions[index])});
   }
   return std::nullopt;
+}
+
+std::optional<SubmissionGap> Sequencer::accept_replica_batch(const RegisteredReplica& replica,
+                                                             BootId boot, SubmissionBatch batch) {
+  if (replica.is_read_only || accepted_byte_count_ >= parts_.options.max_outstanding_byte_count) {
+    return std::nullopt;
+  }
+  leases_.renew_lease(boot, replica, /*is_lagging=*/false, parts_.thread.current_time);
+  return accept_batch(make_node_id(replica.descriptor.name), boot, std::move(batch));
+}
+
+LeaseReply Sequencer::renew_lease(const RegisteredReplica& replica, BootId boot,
+                                  const LeaseRequest& request) {
+  const MonotonicTime current_time = parts_.thread.current_time;
+  leases_.renew_lease(boot, replica, request.is_lagging, current_time);
+  LeaseReply reply{
+      .boot = boot, .epoch = get_epoch(), .connected = leases_.list_connected_replicas()};
+  if (!replica.is_read_only) {
+    reply.lease_start = request.send_time - (current_time - parts_.group.get_last_quorum_time());
+  }
+  return reply;
+}
+
+void Sequencer::inherit_replica_leases(const OpeningLocks& locks) {
+  const auto inherit_lease = [this](const LockRequest& request) {
+    if (!request.node_name.empty() && parts_.group.get_log().get_latest_view().find_node(
+                                          make_node_id(request.node_name)) == nullptr) {
+      leases_.inherit_lease(request.boot, request.node_name, parts_.thread.current_time);
+    }
+  };
+  std::ranges::for_each(std::views::values(locks.stored), inherit_lease);
+  std::ranges::for_each(locks.logged, inherit_lease, &QueuedLock::request);
 }
 
 // In the sequencer's own site, the batch interval is most of the time of an early grant.
 bool Sequencer::is_urgent(NodeId sender, const Submission& submission) const {
   return submission.kind == SubmissionKind::marker &&
          (sender == parts_.group.get_identity().node ||
-          parts_.group.estimate_round_trip(sender) < max_local_round_trip) &&
+          (parts_.group.get_peers().contains(sender) &&
+           parts_.group.estimate_round_trip(sender) < max_local_round_trip)) &&
          accepts_early_grant(submission.body.get_view());
 }
 
@@ -81,6 +116,7 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
                                                           Duration batch_interval) {
   GroupMember& group = parts_.group;
   const ReplicaOptions& options = parts_.options;
+  leases_.expire_leases(parts_.thread.current_time);
   if (!group.can_order()) {
     return std::nullopt;
   }
@@ -93,6 +129,7 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
       group.order_view_change(/*keeps_unreachable_members=*/true);
       return std::nullopt;
     }
+    inherit_replica_leases(opening_state_->value().locks);
     orderer_ = std::make_shared<EntryOrderer>(
         options, group, opening_position_.sequence_number, applied_state,
         std::move(opening_state_->value().locks), parts_.absences,
@@ -200,6 +237,7 @@ void Sequencer::start_forwarded_requests() {
   auto end = accepted_.begin();
   for (; end != accepted_.end(); ++end) {
     if (is_request(*end)) {
+      accepted_byte_count_ -= end->submission.get_size();
       requests.push_back({end->id, std::move(end->submission.body)});
     } else if (end->submission.kind != SubmissionKind::write_set) {
       break;
@@ -220,6 +258,7 @@ void Sequencer::flush(bool may_admit) {
        accepted_.pop_front()) {
     AcceptedSubmission& accepted = accepted_.front();
     byte_count += accepted.submission.get_size();
+    accepted_byte_count_ -= accepted.submission.get_size();
     if (accepted.submission.kind != SubmissionKind::forwarded_request) {
       submissions.push_back(std::move(accepted));
     } else if (handle_forwarded_requests_) {
@@ -231,7 +270,7 @@ void Sequencer::flush(bool may_admit) {
   has_urgent_request_ &= !accepted_.empty();
   last_flush_time_ = parts_.thread.current_time;
   if (const std::size_t byte_count =
-          orderer_->flush(submissions, parts_.group, parts_.thread.current_time);
+          orderer_->flush(submissions, parts_.group, leases_, parts_.thread.current_time);
       byte_count > 0) {
     last_batch_time_ = parts_.thread.current_time;
     unstable_flushes_.push_back(

@@ -42,6 +42,14 @@ class Sequencer {
   // Returns the reply if earlier submissions are missing.
   [[nodiscard]] std::optional<SubmissionGap> accept_batch(NodeId sender, BootId boot,
                                                           SubmissionBatch batch);
+  // The same for a replica. A batch is dropped if that is read-only, or while much awaits ordering.
+  [[nodiscard]] std::optional<SubmissionGap> accept_replica_batch(const RegisteredReplica& replica,
+                                                                  BootId boot,
+                                                                  SubmissionBatch batch);
+  // The result lacks the load.
+  [[nodiscard]] LeaseReply renew_lease(const RegisteredReplica& replica, BootId boot,
+                                       const LeaseRequest& request);
+  [[nodiscard]] const ReplicaLeases& get_leases() const { return leases_; }
   // Orders what is due. Returns the time of the next call if work waits only for the pacing.
   [[nodiscard]] std::optional<MonotonicTime> order_submissions(const StorageState& applied_state,
                                                                Duration batch_interval);
@@ -69,6 +77,7 @@ class Sequencer {
 
   // Starts to read it at the first call. Precondition: the opening entry is applied.
   [[nodiscard]] bool has_read_opening_state();
+  void inherit_replica_leases(const OpeningLocks& locks);
   [[nodiscard]] bool is_urgent(NodeId sender, const Submission& submission) const;
   [[nodiscard]] bool has_capacity();
   void start_forwarded_requests();
@@ -84,8 +93,10 @@ class Sequencer {
   // Shared with the task that reads it, which may outlive the sequencer.
   std::shared_ptr<std::optional<OpeningState>> opening_state_;
   std::map<std::pair<NodeId, BootId>, std::uint64_t> expected_counters_;
-  // Bounded by the origins' max_outstanding_byte_count.
+  ReplicaLeases leases_;
+  // Bounded by max_outstanding_byte_count for each voter, and once for all replicas.
   std::deque<AcceptedSubmission> accepted_;
+  std::size_t accepted_byte_count_ = 0;
   // accepted_ has a forwarded request that start_forwarded_requests() has not examined.
   bool has_new_request_ = false;
   // It has a submission that waits for only min_batch_interval.

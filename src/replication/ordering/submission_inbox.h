@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/assert.h"
 #include "replication/ordering/origin.h"
 
 namespace quorate {
@@ -20,6 +21,8 @@ class SubmissionInbox {
 
   // Returns true if the inbox was empty.
   bool push(LocalSubmission submission) {
+    QUORATE_ASSERT(submission.submission.get_size() <= max_submission_size, "submission size={}",
+                   submission.submission.get_size());
     auto* node = new Node{std::move(submission)};
     Node* previous = newest_.load(std::memory_order_relaxed);
     do {

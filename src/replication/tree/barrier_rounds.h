@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <optional>
 #include <utility>
@@ -8,20 +9,34 @@
 
 #include "common/codec.h"
 #include "replication/messages.h"
-#include "replication/submission.h"
+#include "replication/ordering/unlogged_barriers.h"
 
 namespace quorate {
 
-// The only marker that a node outside the view can have ordered. It changes nothing.
+// The only marker that a read-only replica can have ordered. It changes nothing.
 [[nodiscard]] inline std::string make_lock_listing_marker() {
   return std::string(lock_command_prefix) + encode(LockCommand(LockListing{}));
 }
 
 // The barriers of a node outside the view. Those that arrive between two requests to the parent
 // form a round, which is complete once this node has applied the entry that the parent names.
-class BarrierRounds {
+class BarrierRounds final : public UnloggedBarriers {
  public:
-  void add_barrier(BarrierScope scope, OutcomeCallback callback) {
+  // The parent knows nothing of this node's markers, so only the log orders a barrier after them.
+  [[nodiscard]] bool can_complete(BarrierScope /*scope*/,
+                                  MonotonicTime /*current_time*/) const override {
+    return pending_marker_count_ == 0;
+  }
+  [[nodiscard]] OutcomeCallback track_marker(OutcomeCallback callback) override {
+    ++pending_marker_count_;
+    return [this, callback = std::move(callback)](Outcome outcome) mutable {
+      callback(std::move(outcome));
+      --pending_marker_count_;
+    };
+  }
+  [[nodiscard]] bool is_idle() const override { return rounds_.empty(); }
+
+  void add_barrier(BarrierScope scope, OutcomeCallback callback) override {
     if (!has_unrequested_round()) {
       rounds_.push_back({.number = requested_number_ + 1});
     }
@@ -65,7 +80,7 @@ class BarrierRounds {
     }
   }
 
-  void abandon_barriers(OutcomeKind refusal) {
+  void abandon_barriers(OutcomeKind refusal) override {
     while (!rounds_.empty()) {
       finish_first_round({.kind = refusal});
     }
@@ -90,6 +105,7 @@ class BarrierRounds {
 
   std::deque<Round> rounds_;
   std::uint64_t requested_number_ = 0;
+  std::atomic<std::uint64_t> pending_marker_count_ = 0;
 };
 
 }  // namespace quorate

@@ -15,10 +15,6 @@ constexpr int max_short_search_count = 4;
 constexpr Duration min_retry_delay = std::chrono::milliseconds(200);
 constexpr Duration retry_delay_per_rank = std::chrono::milliseconds(50);
 
-PeerAddress make_address(const NodeDescriptor& node) {
-  return {make_node_id(node.name), node.name, node.site, node.peer_address};
-}
-
 }  // namespace
 
 void ParentSelector::set_nodes(const View& view, const ReplicaRegistry* registry, bool is_synced) {

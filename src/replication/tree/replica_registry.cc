@@ -11,10 +11,12 @@ const RegisteredReplica* find_replica(const ReplicaRegistry& registry, NodeId no
   return replica == registry.end() ? nullptr : &*replica;
 }
 
-absl::Status register_replica(ReplicaRegistry& registry, const NodeDescriptor& descriptor) {
+absl::Status register_replica(ReplicaRegistry& registry, const NodeDescriptor& descriptor,
+                              bool is_read_only) {
   for (RegisteredReplica& replica : registry) {
     if (replica.descriptor.name == descriptor.name) {
       replica.descriptor = descriptor;
+      replica.is_read_only = is_read_only;
       return absl::OkStatus();
     }
   }
@@ -27,7 +29,7 @@ absl::Status register_replica(ReplicaRegistry& registry, const NodeDescriptor& d
   for (; position != registry.end() && position->index == index; ++position) {
     ++index;
   }
-  registry.insert(position, {descriptor, index});
+  registry.insert(position, {descriptor, index, is_read_only});
   return absl::OkStatus();
 }
 

@@ -21,6 +21,7 @@ inline constexpr std::size_t max_replica_count = 150;
 [[nodiscard]] const RegisteredReplica* find_replica(const ReplicaRegistry& registry, NodeId node);
 
 // A new node gets the lowest free index, and a known one keeps its index.
-absl::Status register_replica(ReplicaRegistry& registry, const NodeDescriptor& descriptor);
+absl::Status register_replica(ReplicaRegistry& registry, const NodeDescriptor& descriptor,
+                              bool is_read_only);
 
 }  // namespace quorate

@@ -191,7 +191,7 @@ void StreamFollower::update_network_peers() const {
       peers.push_back((*subscription)->parent);
     }
   }
-  network_.set_peers(std::move(peers));
+  parts_.links.set_peers(OutboundLinks::User::follower, std::move(peers));
 }
 
 void StreamFollower::update_selector() {
@@ -199,7 +199,8 @@ void StreamFollower::update_selector() {
                       parts_.log.get_service_status().is_synced);
 }
 
-void StreamFollower::send_due_requests() {
+void StreamFollower::send_due_requests(bool awaits_outcomes) {
+  awaits_outcomes_ = awaits_outcomes;
   const MonotonicTime current_time = parts_.thread.current_time;
   advance_snapshot();
   if (subscription_ && !receiver_) {
@@ -237,12 +238,14 @@ void StreamFollower::send_request_if_due(Subscription& subscription, bool is_pro
   if (current_time < subscription.next_request_time &&
       (is_probe || (!parts_.barriers.has_unrequested_round() &&
                     accepts_entries == subscription.has_accepted_entries &&
+                    awaits_outcomes_ == subscription.has_awaited_outcomes &&
                     subscription.unacknowledged_byte_count < max_unacknowledged_byte_count))) {
     return;
   }
   subscription.next_request_time = current_time + request_interval;
   subscription.unacknowledged_byte_count = 0;
   subscription.has_accepted_entries = accepts_entries;
+  subscription.has_awaited_outcomes = awaits_outcomes_;
   FollowRequest request{.subscription_id = subscription.id,
                         .request_number = ++subscription.request_count,
                         .send_time = current_time.time_since_epoch(),
@@ -250,7 +253,8 @@ void StreamFollower::send_request_if_due(Subscription& subscription, bool is_pro
                         .log_end = describe_log_end(parts_.log.get_log()),
                         .applied_sequence_number = applied,
                         .is_synced = parts_.log.get_service_status().is_synced,
-                        .accepts_entries = accepts_entries};
+                        .accepts_entries = accepts_entries,
+                        .awaits_outcomes = awaits_outcomes_};
   if (!is_probe) {
     parts_.barriers.add_to_request(request);
   }

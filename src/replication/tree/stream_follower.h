@@ -8,6 +8,7 @@
 #include "replication/transfer/snapshot_receiver.h"
 #include "replication/tree/barrier_rounds.h"
 #include "replication/tree/follower_log.h"
+#include "replication/tree/outbound_links.h"
 #include "replication/tree/parent_selector.h"
 #include "replication/tree/tree_context.h"
 
@@ -27,6 +28,7 @@ class StreamFollower {
     Applier& applier;
     TransferProgress& progress;
     BarrierRounds& barriers;
+    OutboundLinks& links;
   };
 
   StreamFollower(const Dependencies& dependencies, absl::AnyInvocable<void()> request_data_discard)
@@ -34,7 +36,8 @@ class StreamFollower {
 
   // Throws DecodeError.
   void handle_message(NodeId sender, const Envelope& envelope);
-  void send_due_requests();
+  // See FollowRequest::awaits_outcomes.
+  void send_due_requests(bool awaits_outcomes);
 
   [[nodiscard]] bool is_receiving_snapshot() const { return receiver_ != nullptr; }
   // True if a parent has accepted this node, or offers it a snapshot.
@@ -65,6 +68,7 @@ class StreamFollower {
     std::uint64_t request_count = 0;
     std::size_t unacknowledged_byte_count = 0;
     bool has_accepted_entries = true;
+    bool has_awaited_outcomes = false;
   };
 
   void handle_update(BootId sender_boot, const StreamUpdate& update);
@@ -94,6 +98,7 @@ class StreamFollower {
   MonotonicTime next_probe_time_;
   std::shared_ptr<SnapshotReceiver> receiver_;
   bool needs_full_snapshot_ = false;
+  bool awaits_outcomes_ = false;
   MonotonicTime next_snapshot_time_;
   TreeStatus status_{.is_replica = true};
   // The parent's estimates minus the monotonic time.

@@ -10,9 +10,8 @@
 namespace quorate {
 namespace {
 
-// A child's cost is per update, not per entry. Only a voter waits: a replica receives whole
-// updates.
-constexpr Duration voter_update_interval = std::chrono::milliseconds(20);
+// A child's cost is per update, not per entry. Only one node on each path waits.
+constexpr Duration update_interval = std::chrono::milliseconds(20);
 // An update without entries is sent once the proof has advanced this far, or after twice that time.
 constexpr Duration proof_interval = std::chrono::milliseconds(100);
 constexpr Duration child_timeout = std::chrono::seconds(3);
@@ -168,8 +167,9 @@ void StreamServer::remove_child(NodeId node, FollowVerdict verdict) {
   parts_.context.forget_child(node);
 }
 
-void StreamServer::send_due_updates(std::uint32_t depth) {
+void StreamServer::send_due_updates(std::uint32_t depth, bool receives_each_batch) {
   depth_ = depth;
+  receives_each_batch_ = receives_each_batch;
   for (auto entry = children_.begin(); entry != children_.end();) {
     auto& [node, child] = *entry++;
     if (const std::optional<FollowVerdict> refusal = find_refusal(node);
@@ -198,9 +198,10 @@ void StreamServer::send_due_update(NodeId node, Child& child) {
   const Duration elapsed = parts_.thread.current_time - child.update_time;
   // Only these entries are stable, and in the cache or in the log.
   const SequenceNumber released = parts_.applier.get_released_sequence_number();
-  const bool may_send_entries =
-      child.verdict == FollowVerdict::accepted && child.request.accepts_entries &&
-      (child.is_update_due || parts_.options.is_tree_replica || elapsed >= voter_update_interval);
+  const bool may_send_entries = child.verdict == FollowVerdict::accepted &&
+                                child.request.accepts_entries &&
+                                (child.is_update_due || child.request.awaits_outcomes ||
+                                 !receives_each_batch_ || elapsed >= update_interval);
   while (may_send_entries && !child.is_reading_log && child.sent_sequence_number < released &&
          child.outstanding_byte_count < max_outstanding_byte_count) {
     std::string bytes;
@@ -246,7 +247,7 @@ void StreamServer::start_log_read(NodeId node, Child& child, SequenceNumber last
           const SharedBytes batches = bytes.value_or(SharedBytes());
           send_update(node, *recipient, batches);
           recipient->is_reading_log = false;
-          recipient->update_time -= voter_update_interval;
+          recipient->update_time -= update_interval;
           return batches.size();
         });
       };
@@ -295,6 +296,11 @@ void StreamServer::send_update(NodeId node, Child& child, SharedBytes batches) {
     parts_.counters.donated_byte_count += byte_count;
     sender_.send_message(node, std::move(update));
   }
+}
+
+bool StreamServer::has_child_awaiting_outcomes() const {
+  return std::ranges::any_of(
+      children_, [](const auto& entry) { return entry.second.request.awaits_outcomes; });
 }
 
 std::optional<SequenceNumber> StreamServer::find_pin() const {

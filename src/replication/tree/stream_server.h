@@ -34,9 +34,11 @@ class StreamServer {
 
   // Returns false, and leaves the message alone, unless it is one that a child sends.
   bool handle_message(NodeId sender, const Envelope& envelope);
-  // `depth` is that of this node.
-  void send_due_updates(std::uint32_t depth);
+  // Both parameters describe this node. Without the second, its parent already collects entries.
+  void send_due_updates(std::uint32_t depth, bool receives_each_batch);
 
+  // See FollowRequest::awaits_outcomes.
+  [[nodiscard]] bool has_child_awaiting_outcomes() const;
   // The first entry that a child still needs.
   [[nodiscard]] std::optional<SequenceNumber> find_pin() const;
   [[nodiscard]] std::vector<PeerSummary> summarize_children() const;
@@ -88,6 +90,7 @@ class StreamServer {
   std::map<NodeId, Child> children_;
   std::uint64_t generation_count_ = 0;
   std::uint32_t depth_ = 0;
+  bool receives_each_batch_ = false;
 };
 
 }  // namespace quorate

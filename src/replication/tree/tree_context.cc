@@ -9,6 +9,8 @@ namespace quorate {
 namespace {
 
 constexpr Duration registry_read_interval = std::chrono::milliseconds(200);
+// Outlasts a change of the sequencer.
+constexpr Duration connection_timeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -63,6 +65,22 @@ void TreeContext::read_registry_if_due() {
 const RegisteredReplica* TreeContext::find_registered_replica(NodeId node) const {
   const auto entry = replicas_.find(node);
   return entry == replicas_.end() ? nullptr : entry->second;
+}
+
+void TreeContext::record_connected_replicas(const ConnectedReplicas& connected) {
+  for (const std::uint8_t index : connected.indexes) {
+    connection_times_[index] = parts_.thread.current_time;
+  }
+}
+
+std::vector<std::uint8_t> TreeContext::list_connected_indexes() const {
+  std::vector<std::uint8_t> indexes;
+  for (const auto& [index, time] : connection_times_) {
+    if (parts_.thread.current_time - time <= connection_timeout) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
 }
 
 std::string TreeContext::get_node_name(NodeId node) const {

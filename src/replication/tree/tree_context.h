@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "group/log_owner.h"
+#include "replication/messages.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
 #include "replication/status.h"
@@ -33,6 +34,9 @@ class TreeContext final : public TransferContext {
   [[nodiscard]] const RegisteredReplica* find_registered_replica(NodeId node) const;
   void record_child(NodeId node, const TransferPeer& child) { children_[node] = child; }
   void forget_child(NodeId node) { children_.erase(node); }
+  void record_connected_replicas(const ConnectedReplicas& connected);
+  // See TreeStatus::connected_indexes.
+  [[nodiscard]] std::vector<std::uint8_t> list_connected_indexes() const;
 
   [[nodiscard]] const GroupIdentity& get_identity() const override {
     return parts_.base.get_identity();
@@ -70,6 +74,8 @@ class TreeContext final : public TransferContext {
   std::map<NodeId, const RegisteredReplica*> replicas_;
   MonotonicTime next_read_time_;
   std::map<NodeId, TransferPeer> children_;
+  // By index: when a sequencer last listed the replica.
+  std::map<std::uint8_t, MonotonicTime> connection_times_;
 };
 
 }  // namespace quorate

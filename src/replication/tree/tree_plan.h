@@ -6,9 +6,14 @@
 #include <span>
 #include <vector>
 
+#include "group/view.h"
 #include "transport/network.h"
 
 namespace quorate {
+
+[[nodiscard]] inline PeerAddress make_address(const NodeDescriptor& node) {
+  return {make_node_id(node.name), node.name, node.site, node.peer_address};
+}
 
 inline constexpr std::size_t planned_voter_child_count = 2;
 inline constexpr std::size_t planned_replica_child_count = 6;

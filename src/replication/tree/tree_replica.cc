@@ -8,7 +8,8 @@
 #include "replication/commit_tracer.h"
 #include "replication/disk_maintenance.h"
 #include "replication/message_codec.h"
-#include "replication/ordering/outcome_receiver.h"
+#include "replication/ordering/submission_inbox.h"
+#include "replication/tree/gateway_link.h"
 #include "replication/tree/stream_follower.h"
 #include "replication/tree/stream_server.h"
 
@@ -16,6 +17,12 @@ namespace quorate {
 namespace {
 
 constexpr Duration tick_interval = std::chrono::milliseconds(25);
+// For this long after a submission, the node receives each batch at once, for the next outcome or
+// the grant of a lock.
+constexpr Duration submitting_period = std::chrono::seconds(1);
+// Of LeaseRequests. Their replies carry the cluster's load, which paces bulk writes.
+constexpr Duration submitting_lease_interval = std::chrono::milliseconds(50);
+constexpr Duration idle_lease_interval = std::chrono::milliseconds(250);
 
 absl::Status make_not_voter_error() {
   return absl::FailedPreconditionError(R"(the node has kind = "replica"; use a voter)");
@@ -54,6 +61,7 @@ class TreeReplica final : public Replica {
     });
   }
 
+  [[nodiscard]] NodeKind get_kind() const override { return kind_; }
   // A paused process cannot change state_ in time.
   [[nodiscard]] NodeState get_state() const override {
     const NodeState state = state_;
@@ -79,24 +87,9 @@ class TreeReplica final : public Replica {
     return status_;
   }
 
-  void submit_barrier(BarrierScope scope, OutcomeCallback callback) override {
-    post_if_synced(std::move(callback), [this, scope](OutcomeCallback accepted) {
-      barriers_.add_barrier(scope, std::move(accepted));
-    });
-  }
-  void submit_write_set(WriteSet /*write_set*/, OutcomeCallback callback) override {
-    refuse_submission(std::move(callback));
-  }
-  void submit_forwarded_request(std::string /*request*/, OutcomeCallback callback) override {
-    refuse_submission(std::move(callback));
-  }
-  void submit_marker(std::string payload, OutcomeCallback callback) override {
-    if (payload != make_lock_listing_marker()) {
-      refuse_submission(std::move(callback));
-      return;
-    }
-    post_if_synced(std::move(callback), [this](OutcomeCallback accepted) {
-      barriers_.add_lock_listing(std::move(accepted));
+  void send_direct_message(NodeId destination, std::string payload) override {
+    thread_.post_event([this, destination, payload = std::move(payload)]() mutable {
+      gateway_.send_message(destination, DirectMessage{std::move(payload)});
     });
   }
 
@@ -111,7 +104,6 @@ class TreeReplica final : public Replica {
 
   // These concern only the nodes of the view.
   void set_forwarded_request_handler(ForwardedRequestHandler /*handler*/) override {}
-  void send_direct_message(NodeId /*destination*/, std::string /*payload*/) override {}
   void set_degraded(bool /*is_degraded*/) override {}
   void initialize_cluster(StatusCallback callback) override {
     refuse_operation(std::move(callback));
@@ -129,7 +121,7 @@ class TreeReplica final : public Replica {
 
   void leave_group(StatusCallback callback) override {
     thread_.post_event([this, callback = std::move(callback)]() mutable {
-      is_leaving_ = true;
+      is_draining_ = true;
       leave_deadline_ = thread_.current_time + options_.group.quorum_loss_timeout;
       leave_callbacks_.push_back(std::move(callback));
     });
@@ -165,22 +157,55 @@ class TreeReplica final : public Replica {
   }
 
  private:
-  // Not an event, which a node that has failed would drop.
-  void post_if_synced(OutcomeCallback callback, auto accept_submission) {
-    environment_.protocol_executor.post([=, this, callback = std::move(callback)]() mutable {
-      if (state_ == NodeState::synced) {
-        run_event([&] { accept_submission(std::move(callback)); });
-      } else {
-        callback({.kind = get_refusal()});
-      }
-    });
+  void submit(Submission submission, OutcomeCallback callback, BarrierScope scope) override {
+    if (inbox_.push({std::move(submission), std::move(callback), scope})) {
+      environment_.protocol_executor.post([this] { drain_inbox_when_due(); });
+    }
   }
 
-  void refuse_submission(OutcomeCallback callback) const {
-    environment_.protocol_executor.post([callback = std::move(callback)]() mutable {
-      callback({.kind = OutcomeKind::not_primary});
-    });
+  // The sequencer's cost is per message.
+  void drain_inbox_when_due() {
+    const MonotonicTime current_time = environment_.clock.get_monotonic_time();
+    if (const Duration delay = drain_time_ + options_.min_batch_interval - current_time;
+        delay > Duration::zero()) {
+      environment_.protocol_executor.post_after(delay, [this] { drain_inbox_when_due(); });
+      return;
+    }
+    drain_time_ = current_time;
+    if (has_failed_) {
+      drain_inbox();
+    } else {
+      run_event([this] { drain_inbox(); });
+    }
   }
+
+  void drain_inbox() {
+    std::vector<LocalSubmission> accepted;
+    for (LocalSubmission& local : inbox_.take_all()) {
+      const Submission& submission = local.submission;
+      if (state_ != NodeState::synced) {
+        local.callback({.kind = get_refusal()});
+      } else if (is_writable() || submission.kind == SubmissionKind::barrier) {
+        accepted.push_back(std::move(local));
+      } else if (submission.kind == SubmissionKind::marker &&
+                 submission.body.get_view() == make_lock_listing_marker()) {
+        barriers_.add_lock_listing(std::move(local.callback));
+      } else {
+        local.callback({.kind = OutcomeKind::not_primary});
+      }
+    }
+    origin_.add_submissions(std::move(accepted), thread_.current_time);
+    // A fast sequencer's outcome may precede the next step.
+    record_pending_submissions();
+  }
+
+  void record_pending_submissions() {
+    if (origin_.awaits_log_entry()) {
+      submitting_deadline_ = thread_.current_time + submitting_period;
+    }
+  }
+
+  [[nodiscard]] bool is_writable() const { return kind_ == NodeKind::replica; }
 
   void refuse_operation(StatusCallback callback) const {
     environment_.protocol_executor.post(
@@ -204,13 +229,59 @@ class TreeReplica final : public Replica {
 
   void handle_message(NodeId sender, const SharedBytes& bytes) {
     try {
-      if (const Envelope envelope = decode_message(bytes);
-          !server_.handle_message(sender, envelope) && !is_leaving_) {
+      const Envelope envelope = decode_message(bytes);
+      if (const auto* message = std::get_if<RoutedMessage>(&envelope.message)) {
+        if (gateway_.is_linked_to(sender)) {
+          handle_routed_message(sender, *message);
+        }
+      } else if (!server_.handle_message(sender, envelope) && !is_leaving_) {
         follower_.handle_message(sender, envelope);
       }
     } catch (const DecodeError& error) {
       spdlog::error("dropping a malformed message: sender={} error={:?}",
                     context_.get_node_name(sender), std::string_view(error.what()));
+    }
+  }
+
+  void handle_routed_message(NodeId gateway, const RoutedMessage& message) {
+    if (const auto* reply = std::get_if<LeaseReply>(&message.body)) {
+      if (gateway_.handle_reply(gateway, *reply)) {
+        context_.record_connected_replicas(reply->connected);
+        publish_cluster_load(reply->load);
+      }
+    } else if (const auto* gap = std::get_if<SubmissionGap>(&message.body)) {
+      origin_.handle_gap(*gap, thread_.current_time);
+    } else if (const auto* notice = std::get_if<GrantNotice>(&message.body)) {
+      // The report of an earlier epoch's grant either arrives anyway, or is lost.
+      if (notice->epoch == log_.get_log().get_last_position().epoch && hooks_.handle_grant_notice) {
+        hooks_.handle_grant_notice(*notice);
+      }
+    } else if (const auto* direct = std::get_if<DirectMessage>(&message.body);
+               direct != nullptr && hooks_.handle_direct_message) {
+      hooks_.handle_direct_message(message.source, direct->payload);
+    }
+  }
+
+  // This node's own load slows only its own bulk writes.
+  void publish_cluster_load(ClusterLoad load) {
+    if (state_ == NodeState::synced && hooks_.handle_cluster_load) {
+      add_pressure(options_.node_name,
+                   {.load = load_, .lag = applier_.get_lag(), .is_synced = true}, options_.max_lag,
+                   load);
+      // Another parent changes the latency of a commit, as another view does.
+      load.view_id += follower_.get_status().parent_change_count;
+      hooks_.handle_cluster_load(std::move(load));
+    }
+  }
+
+  void send_to_sequencer(bool is_submitting) {
+    if (context_.find_registered_replica(log_.get_identity().node) != nullptr) {
+      gateway_.send_due_requests(is_submitting ? submitting_lease_interval : idle_lease_interval,
+                                 /*is_lagging=*/applier_.get_lag() > options_.max_lag);
+    }
+    const std::optional<Epoch> live_epoch = gateway_.find_live_epoch();
+    while (auto batch = origin_.take_batch(live_epoch, thread_.current_time)) {
+      gateway_.send_message({}, *std::move(batch));
     }
   }
 
@@ -238,11 +309,19 @@ class TreeReplica final : public Replica {
     log_writer_.set_required_sequence_number(applier_.get_released_sequence_number());
     barriers_.complete_barriers(applier_.get_sequence_number());
     update_state();
+    record_pending_submissions();
+    const bool is_submitting = thread_.current_time < submitting_deadline_;
+    const bool awaits_outcomes = is_submitting || server_.has_child_awaiting_outcomes();
+    if (is_draining_ && (!origin_.awaits_log_entry() || thread_.current_time >= leave_deadline_)) {
+      is_leaving_ = true;
+      origin_.abandon_submissions(OutcomeKind::not_synced);
+    }
     if (!is_leaving_) {
       request_start_barrier();
-      follower_.send_due_requests();
+      follower_.send_due_requests(awaits_outcomes);
+      send_to_sequencer(is_submitting);
     }
-    server_.send_due_updates(follower_.get_status().depth);
+    server_.send_due_updates(follower_.get_status().depth, awaits_outcomes);
     transfer_budget_.run_due_donations();
     if (std::optional<LogWrite> write = log_.take_write(/*is_urgent=*/is_leaving_)) {
       log_writer_.start_write(*std::move(write));
@@ -278,6 +357,10 @@ class TreeReplica final : public Replica {
 
   [[nodiscard]] NodeState compute_state() const {
     const MonotonicTime current_time = thread_.current_time;
+    // Only this state ends the locks of its sessions.
+    if (is_writable() && has_served_clients_ && current_time > gateway_.get_lease_end()) {
+      return NodeState::non_primary;
+    }
     if (follower_.is_receiving_snapshot() && log_.has_live_sequencer()) {
       return NodeState::catching_up;
     }
@@ -289,16 +372,35 @@ class TreeReplica final : public Replica {
     // A node becomes synced at half of the lag at which it leaves, so that it does not oscillate.
     const bool is_fresh = current_time - find_up_to_date_time() <=
                           options_.max_lag / (state_ == NodeState::synced ? 1 : 2);
-    const bool is_synced = is_fresh && has_passed_start_barrier_ && !is_leaving_ &&
+    const bool is_synced = is_fresh && has_passed_start_barrier_ && !is_draining_ &&
+                           (!is_writable() || current_time <= gateway_.get_lease_end()) &&
                            context_.find_registered_replica(log_.get_identity().node) != nullptr &&
                            !follower_.is_receiving_snapshot() &&
                            !applier_.get_replacement().get_checkpoint_floor();
     return is_synced ? NodeState::synced : NodeState::catching_up;
   }
 
+  void update_kind() {
+    const RegisteredReplica* registered =
+        context_.find_registered_replica(log_.get_identity().node);
+    if (registered == nullptr || options_.is_read_only ||
+        registered->is_read_only != is_writable()) {
+      return;
+    }
+    kind_ = registered->is_read_only ? NodeKind::read_only_replica : NodeKind::replica;
+    // The sequencer will end this node's locks, so its sessions give them up.
+    if (registered->is_read_only && has_served_clients_) {
+      set_state(NodeState::non_primary);
+      origin_.abandon_submissions(OutcomeKind::not_primary);
+    }
+  }
+
   void update_state() {
+    update_kind();
     // Every transaction reads this cache line.
-    if (const MonotonicTime deadline = find_up_to_date_time() + options_.max_lag;
+    if (const MonotonicTime deadline =
+            std::min(find_up_to_date_time() + options_.max_lag,
+                     is_writable() ? gateway_.get_lease_end() : MonotonicTime::max());
         deadline != synced_deadline_.load()) {
       synced_deadline_ = deadline;
     }
@@ -310,12 +412,16 @@ class TreeReplica final : public Replica {
       has_served_prefix_ = false;
     }
     set_state(state);
-    // A node that is only briefly behind still completes its clients' barriers.
+    // A node that is only briefly behind still learns its outcomes.
     const bool is_lag_prolonged =
         state == NodeState::catching_up &&
         thread_.current_time - state_change_time_ > options_.group.quorum_loss_timeout;
     if (has_passed_start_barrier_ && (state == NodeState::non_primary || is_lag_prolonged)) {
-      barriers_.abandon_barriers(get_refusal());
+      origin_.abandon_submissions(get_refusal());
+    }
+    if (!std::exchange(has_abandoned_waits_, is_lag_prolonged) && is_lag_prolonged &&
+        hooks_.abandon_waits) {
+      hooks_.abandon_waits();
     }
   }
 
@@ -326,6 +432,11 @@ class TreeReplica final : public Replica {
     }
     has_served_prefix_ =
         state == NodeState::synced || (has_served_prefix_ && state == NodeState::non_primary);
+    has_served_clients_ |= state == NodeState::synced;
+    // Writes that wait for admission must go on to be refused.
+    if (previous_state == NodeState::synced && hooks_.handle_cluster_load) {
+      hooks_.handle_cluster_load({});
+    }
     state_ = state;
     state_change_time_ = thread_.current_time;
     spdlog::info("state changed: state={} previous_state={} applied_sequence_number={} lag={}",
@@ -360,6 +471,8 @@ class TreeReplica final : public Replica {
         .tree = follower_.get_status(),
         .counters = counters_};
     status.tree.children = server_.summarize_children();
+    status.tree.gateway_name = gateway_.get_gateway_name();
+    status.tree.connected_indexes = context_.list_connected_indexes();
     status.tree.registry = context_.get_registry();
     const std::scoped_lock lock(status_mutex_);
     std::swap(status_, status);
@@ -371,7 +484,7 @@ class TreeReplica final : public Replica {
     }
     set_state(NodeState::non_primary);
     has_served_prefix_ = false;
-    barriers_.abandon_barriers(OutcomeKind::not_primary);
+    origin_.abandon_submissions(OutcomeKind::not_primary);
     finish_leaving();
     hooks_.handle_fatal_error(std::move(status));
   }
@@ -388,10 +501,12 @@ class TreeReplica final : public Replica {
   ReplicaCounters counters_;
   NodeLoad load_;
   CommitTracer tracer_{counters_.stage_histograms};
-  OutcomeReceiver outcomes_;
+  BarrierRounds barriers_;
+  Origin origin_{options_, log_.get_identity().boot, barriers_,
+                 environment_.storage.get_applied_state().position.epoch};
   Applier applier_{{options_, thread_, log_, environment_.log, environment_.storage,
                     environment_.apply_executor, cache_, lag_meter_, counters_},
-                   outcomes_,
+                   origin_,
                    tracer_,
                    std::move(hooks_.handle_marker),
                    std::move(hooks_.handle_log_gap)};
@@ -405,10 +520,11 @@ class TreeReplica final : public Replica {
   CheckpointLeases leases_{{options_, thread_, context_, environment_.storage,
                             environment_.background_executor, transfer_budget_}};
   TransferProgress transfer_progress_{{options_, thread_, context_}};
-  BarrierRounds barriers_;
-  StreamFollower follower_{
-      {options_, thread_, environment_, log_, context_, applier_, transfer_progress_, barriers_},
-      std::move(hooks_.request_data_discard)};
+  OutboundLinks links_{*environment_.tree_network};
+  GatewayLink gateway_{{thread_, log_, *environment_.tree_network, links_}};
+  StreamFollower follower_{{options_, thread_, environment_, log_, context_, applier_,
+                            transfer_progress_, barriers_, links_},
+                           std::move(hooks_.request_data_discard)};
   StreamServer server_{{options_, thread_, log_, context_, environment_, cache_, applier_,
                         transfer_budget_, leases_, counters_, *this}};
 
@@ -416,12 +532,21 @@ class TreeReplica final : public Replica {
   bool has_failed_ = false;
   bool awaits_start_barrier_ = false;
   bool has_passed_start_barrier_ = false;
+  bool has_served_clients_ = false;
+  bool has_abandoned_waits_ = false;
+  // It refuses new submissions, and then stops following once the others have their outcomes.
+  bool is_draining_ = false;
   bool is_leaving_ = false;
   MonotonicTime leave_deadline_;
   std::vector<StatusCallback> leave_callbacks_;
   SequenceNumber archive_pin_;
   SequenceNumber yielding_pin_;
   MonotonicTime state_change_time_;
+  SubmissionInbox inbox_;
+  MonotonicTime drain_time_;
+  MonotonicTime submitting_deadline_;
+  std::atomic<NodeKind> kind_{options_.is_read_only ? NodeKind::read_only_replica
+                                                    : NodeKind::replica};
   // As in NodeStateTracker.
   std::atomic<NodeState> state_{NodeState::uninitialized};
   std::atomic<MonotonicTime> synced_deadline_;

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "common/random.h"
+#include "replication/status.h"
 #include "runtime/thread_name.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/copy/load_storage.h"
@@ -100,6 +101,11 @@ ValueSettings read_change_settings(Transaction transaction, Oid pending_oid) {
   return record.settings;
 }
 
+// A replica runs only the changes of its own sessions.
+bool is_on_voter(SchemaService& service) {
+  return service.get_transaction_manager().get_node_kind() == NodeKind::voter;
+}
+
 void commit_heartbeat(Transaction& transaction, Oid table_oid, Oid pending_oid) {
   // The end of the change discards its rows, and none may follow.
   transaction.certify_key(make_descriptor_key(table_oid));
@@ -167,7 +173,7 @@ void ChangeSupervisor::supervise_changes() {
     });
     try {
       inspect_changes();
-      if (count % (stall_timeout / inspection_interval) == 0) {
+      if (count % (stall_timeout / inspection_interval) == 0 && is_on_voter(service_)) {
         drop_abandoned_loads(service_.get_transaction_manager());
       }
     } catch (const ConflictError&) {
@@ -235,7 +241,7 @@ void ChangeSupervisor::inspect_change(Oid table_oid, Oid pending_oid, Observatio
   }
   const bool is_stalled = current_time - *observation.time >= stall_timeout;
   if (table->has_provisional_index(pending_oid)) {
-    if (is_stalled) {
+    if (is_stalled && is_on_voter(service_)) {
       drop_abandoned_index(service_, table_oid, pending_oid);
     }
     return;
@@ -247,7 +253,7 @@ void ChangeSupervisor::inspect_change(Oid table_oid, Oid pending_oid, Observatio
     return;
   }
   TakeoverRecord record = read_takeover_record(transaction, pending_oid);
-  if (!is_stalled && !record.is_cancelled) {
+  if ((!is_stalled && !record.is_cancelled) || !is_on_voter(service_)) {
     return;
   }
   const std::string progress = read_progress(transaction, *catalog, *table, pending_oid);

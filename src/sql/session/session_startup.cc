@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/status.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/scram_primitives.h"
 #include "sql/session/error_mapping.h"
@@ -193,7 +194,8 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
 
   auto settings = std::make_shared<Settings>();
   assign_session_role(*settings, role);
-  if (engine.get_state().options.is_read_only) {
+  if (engine.get_state().options.is_read_only ||
+      engine.get_state().transaction_manager.get_node_kind() == NodeKind::read_only_replica) {
     assign_setting(*settings, "in_hot_standby", "on");
   }
   const auto threshold =

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "locking/lock_queues.h"
+#include "replication/status.h"
 #include "runtime/thread_name.h"
 #include "sql/ddl/slot_publications.h"
 #include "sql/feed/cluster_lock.h"
@@ -136,7 +137,8 @@ SubscriptionSupervisor::~SubscriptionSupervisor() {
 
 void SubscriptionSupervisor::supervise_subscriptions() {
   set_thread_name("subscriptions");
-  while (!stop_event_.wait_for(inspection_interval)) {
+  while (service_.get_transaction_manager().get_node_kind() == NodeKind::voter &&
+         !stop_event_.wait_for(inspection_interval)) {
     std::erase_if(workers_, [](const auto& entry) {
       return entry.second->completion.wait_for(Duration::zero()) == std::future_status::ready;
     });

@@ -6,6 +6,7 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include "replication/status.h"
 #include "runtime/fiber.h"
 #include "runtime/thread_name.h"
 #include "sql/catalog/catalog_store.h"
@@ -116,6 +117,9 @@ void UpgradeService::run_jobs(const std::stop_token& stop_token) {
   CatalogJob activation{"activate-rules", commit_activation_step,
                         "every index follows the rules of cluster version 5"};
   set_thread_name("upgrade");
+  if (schema_service_.get_transaction_manager().get_node_kind() != NodeKind::voter) {
+    return;
+  }
   CommitHistory history(schema_service_.get_transaction_manager());
   std::size_t failure_count = 0;
   bool has_logged_completion = false;

@@ -12,7 +12,7 @@ namespace {
 class ReplicaLockError : public TransactionError {
  public:
   ReplicaLockError()
-      : TransactionError("25006", R"(cannot take a lock on a node with kind = "replica")") {}
+      : TransactionError("25006", "cannot take a lock on a replica with read_only = true") {}
 };
 
 }  // namespace
@@ -59,7 +59,8 @@ LockState LockRequester::wait_for_decision(LockHandle& handle,
   const LockState state = handle.wait_for_decision(blocker_timeout, deadline);
   wait_duration_ += SystemClock().get_monotonic_time() - start_time;
   transaction_.services.counters.deadlock_count += state == LockState::deadlocked ? 1 : 0;
-  if (state == LockState::lost && transaction_.services.channel->is_tree_replica()) {
+  if (state == LockState::lost &&
+      transaction_.services.channel->get_kind() == NodeKind::read_only_replica) {
     throw ReplicaLockError();
   }
   if (state == LockState::lost &&

@@ -18,6 +18,7 @@ from change_feed import Change, FeedConsumer, parse_lsn
 from cluster import Cluster, Node, wait_until
 from promise_faults import execute_with_retry
 from promise_record import FeedChange, FeedRow, Record
+from promise_replicas import list_writable_nodes
 
 # For each slot, whether its consumer names a start position or relies on the confirmed one.
 NAMES_START_POSITION = {"positioned": True, "confirmed": False}
@@ -120,7 +121,8 @@ class FeedRecorder:
             # In this process, each message would wait for the interpreter lock.
             with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
                 while not self.is_finished:
-                    self._record_connection(executor, self._generator.choice(self._cluster.nodes))
+                    nodes = list_writable_nodes(self._cluster)
+                    self._record_connection(executor, self._generator.choice(nodes))
                     time.sleep(0.05)
         except Exception:
             self._record.violations.append(f"slot {self._slot} failed: {traceback.format_exc()}")

@@ -1,4 +1,4 @@
-"""Readers on nodes of kind "replica", which fail by themselves beside the voters' faults."""
+"""Clients on nodes of kind "replica", which fail by themselves beside the voters' faults."""
 
 import contextlib
 import shutil
@@ -15,7 +15,12 @@ from promise_record import Client, Record, Timeline
 from promise_workloads import COUNTER_COUNT, read_counters
 
 # The only voter in the site west feeds two replicas at most, so the tree has two levels.
-REPLICA_SITES = ("east", "west", "west", "west")
+# Each has its site and read_only.
+REPLICA_DEFINITIONS = (("east", False), ("west", True), ("west", True), ("west", False))
+
+
+def list_writable_nodes(cluster: Cluster) -> list[Node]:
+    return cluster.nodes + [node for node in cluster.replicas if not node.settings["read_only"]]
 
 
 @contextlib.contextmanager
@@ -49,9 +54,14 @@ def read_from_replicas(cluster: Cluster, record: Record, seed: int) -> Iterator[
 
 
 def disturb_replica(cluster: Cluster, record: Record, generator: Random) -> None:
-    """Kills, wipes or pauses one that has children, if there is one. Call it before a fault."""
-    parents = [node for node in cluster.replicas if node.get_status()["tree"]["children"]]
-    node = generator.choice(parents or cluster.replicas)
+    """Kills, wipes or pauses one that has children or writes. Call it before a fault."""
+    node = generator.choice(
+        [
+            node
+            for node in cluster.replicas
+            if node.get_status()["tree"]["children"] or not node.settings["read_only"]
+        ]
+    )
     kind = generator.choice(["kill", "wipe", "pause"])
     record.observations.append(f"{kind} replica")
     if kind == "pause":

@@ -56,7 +56,13 @@ from promise_notifications import (
 from promise_positions import POSITION_SCHEMA, check_positions, pass_position
 from promise_record import Client, Record
 from promise_replay import REPLAY_FINAL_QUERIES, REPLAY_SCHEMA, check_replays, load_trailer
-from promise_replicas import REPLICA_SITES, check_staleness, disturb_replica, read_from_replicas
+from promise_replicas import (
+    REPLICA_DEFINITIONS,
+    check_staleness,
+    disturb_replica,
+    list_writable_nodes,
+    read_from_replicas,
+)
 from promise_routines import ROUTINE_FINAL_QUERIES, ROUTINE_SCHEMA, call_routine, check_routines
 from promise_schema_changes import (
     SCHEMA_CHANGE_FINAL_QUERIES,
@@ -150,10 +156,11 @@ class Load:
         self._record = record
         self._is_weakened = is_weakened
         self._is_stopping = threading.Event()
+        self._node_count = len(list_writable_nodes(cluster))
         self._threads = [
             threading.Thread(target=self._run_client, args=[name, index, seed], daemon=True)
             for name in workloads
-            for index in range(CLUSTER_SIZE * CLIENT_COUNTS_PER_NODE.get(name, 1))
+            for index in range(self._node_count * CLIENT_COUNTS_PER_NODE.get(name, 1))
         ]
         for thread in self._threads:
             thread.start()
@@ -163,18 +170,18 @@ class Load:
         clients: dict[tuple[str, bool], Client] = {}
 
         def get_client(index: int, is_first: bool) -> Client:
-            node = self._cluster.nodes[index]
+            node = list_writable_nodes(self._cluster)[index]
             client = Client(self._record, node, self._is_weakened)
             return clients.setdefault((node.name, is_first), client)
 
         mean_delay = MEAN_DELAYS.get(workload, DEFAULT_MEAN_DELAY)
         try:
             while not self._is_stopping.wait(generator.expovariate(1 / mean_delay)):
-                client = get_client(client_index % CLUSTER_SIZE, True)
+                client = get_client(client_index % self._node_count, True)
                 if workload in ALL_SINGLE_CLIENT_WORKLOADS:
                     ALL_SINGLE_CLIENT_WORKLOADS[workload](client, generator)
                 else:
-                    other_client = get_client(generator.randrange(CLUSTER_SIZE), False)
+                    other_client = get_client(generator.randrange(self._node_count), False)
                     ALL_TWO_CLIENT_WORKLOADS[workload](client, other_client, generator)
         except Exception:
             self._record.violations.append(f"client {workload} failed: {traceback.format_exc()}")
@@ -186,7 +193,7 @@ class Load:
         first_index = len(self._record.operations)
         expected = {
             *self._workloads,
-            *(node.name for node in self._cluster.nodes),
+            *(node.name for node in list_writable_nodes(self._cluster)),
         } - RARE_WORKLOAD_NAMES
 
         def has_progressed() -> bool:
@@ -247,8 +254,8 @@ def record_run(
             volume_stack.callback(volume.remove_volume)
         cluster.binary_directory = initial_binary_directory or cluster.binary_directory
         if has_replicas:
-            for site in REPLICA_SITES:
-                cluster.define_replica(site)
+            for site, is_read_only in REPLICA_DEFINITIONS:
+                cluster.define_replica(site, is_read_only)
             cluster.write_configuration()
         for node in cluster.nodes + cluster.replicas:
             record.process_starts.append((node.name, time.monotonic()))
@@ -352,7 +359,7 @@ def main() -> int:
     parser.add_argument("--feed", action="store_true", help="replay the change feed")
     parser.add_argument("--standby", action="store_true", help="--feed, and a subscribed cluster")
     parser.add_argument("--backup", action="store_true", help="archive, back up and restore")
-    parser.add_argument("--replicas", action="store_true", help="add replicas and their readers")
+    parser.add_argument("--replicas", action="store_true", help="add replicas and their clients")
     parser.add_argument("--upgrade-from", type=Path, help="directory of the previous release")
     parser.add_argument("--power-loss", action="store_true", help="kills discard unsynced writes")
     parser.add_argument("--rate", type=int, help="add evening-sort at this many writes per second")

@@ -6,6 +6,7 @@
 
 #include "log/log.h"
 #include "manual_runtime.h"
+#include "replication/barrier_tracker.h"
 #include "replication/commit_tracer.h"
 #include "replication/ordering/origin.h"
 #include "simulated_file_system.h"
@@ -73,7 +74,8 @@ class JoinerTest : public testing::Test {
   BatchCache cache{0};
   LagMeter lag_meter{{}, options.max_lag};
   ReplicaCounters counters;
-  Origin origin{options, group, {}};
+  BarrierTracker barriers{group};
+  Origin origin{options, {}, barriers, {}};
   CommitTracer tracer{counters.stage_histograms};
   Applier applier{{options, thread, group, *log, *storage, executor, cache, lag_meter, counters},
                   origin,

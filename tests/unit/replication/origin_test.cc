@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/barrier_tracker.h"
 #include "support/wait_until.h"
 #include "unit/group/test_cluster.h"
 
@@ -18,7 +19,8 @@ TEST(OriginTest, AbandonsOnlyTheSubmissionsThatTheApplierHasNotCompleted) {
   cluster.initialize_cluster(0);
   const GroupMember& group = cluster.get_member(0);
   const ReplicaOptions options;
-  Origin origin(options, group, group.get_promised_epoch());
+  BarrierTracker barriers(group);
+  Origin origin(options, group.get_identity().boot, barriers, group.get_promised_epoch());
 
   std::array<std::optional<OutcomeKind>, 3> outcome_kinds;
   const auto add_submission = [&](std::size_t index) {
@@ -30,7 +32,7 @@ TEST(OriginTest, AbandonsOnlyTheSubmissionsThatTheApplierHasNotCompleted) {
   };
   add_submission(0);
   add_submission(1);
-  ASSERT_EQ(origin.take_batch({}).value().submissions.size(), 2U);
+  ASSERT_EQ(origin.take_batch(group.get_promised_epoch(), {}).value().submissions.size(), 2U);
   add_submission(2);
 
   // Relaxed, so that the flag itself does not synchronize the threads.

@@ -6,6 +6,7 @@
 
 #include "log/log.h"
 #include "manual_runtime.h"
+#include "replication/barrier_tracker.h"
 #include "replication/commit_tracer.h"
 #include "replication/ordering/origin.h"
 #include "replication/transfer/donor.h"
@@ -123,7 +124,8 @@ class SnapshotTransferTest : public testing::Test {
       {donor_node.options, donor_node.thread, donor_node.group, donor_node.counters}};
   std::optional<CheckpointLeases> leases;
   std::optional<Donor> donor;
-  Origin origin{joiner_node.options, joiner_node.group, {}};
+  BarrierTracker barriers{joiner_node.group};
+  Origin origin{joiner_node.options, {}, barriers, {}};
   CommitTracer tracer{joiner_node.counters.stage_histograms};
   Applier applier{{joiner_node.options, joiner_node.thread, joiner_node.group, *joiner_node.log,
                    *joiner_node.storage, joiner_node.apply_executor, joiner_node.cache,

@@ -61,15 +61,16 @@ TEST(TreePlanTest, ChildrenOfAnExcludedNodeAgreeOnItsSuccessor) {
 TEST(ReplicaRegistryTest, ReusesTheLowestFreeIndexUpToTheLimit) {
   ReplicaRegistry registry;
   for (std::size_t index = 0; index < max_replica_count; ++index) {
-    ASSERT_TRUE(register_replica(registry, {fmt::to_string(index)}).ok());
+    ASSERT_TRUE(register_replica(registry, {fmt::to_string(index)}, false).ok());
   }
   EXPECT_EQ(registry.back().index, 213);
-  EXPECT_TRUE(absl::IsResourceExhausted(register_replica(registry, {"new"})));
-  EXPECT_TRUE(register_replica(registry, {"7", "other-site"}).ok());
+  EXPECT_TRUE(absl::IsResourceExhausted(register_replica(registry, {"new"}, false)));
+  EXPECT_TRUE(register_replica(registry, {"7", "other-site"}, true).ok());
   registry.erase(registry.begin() + 3);
-  ASSERT_TRUE(register_replica(registry, {"new"}).ok());
+  ASSERT_TRUE(register_replica(registry, {"new"}, false).ok());
   EXPECT_EQ(find_replica(registry, make_node_id("new"))->index, first_replica_index + 3);
   EXPECT_EQ(find_replica(registry, make_node_id("7"))->index, first_replica_index + 7);
+  EXPECT_TRUE(find_replica(registry, make_node_id("7"))->is_read_only);
 }
 
 TEST(BarrierRoundsTest, LaterBarrierNeedsALaterRequest) {
@@ -91,6 +92,14 @@ TEST(BarrierRoundsTest, LaterBarrierNeedsALaterRequest) {
   rounds.record_result(second.barrier_round, {20});
   rounds.complete_barriers({100});
   EXPECT_EQ(completed_count, 2);
+}
+
+TEST(BarrierRoundsTest, BarrierAfterAPendingMarkerNeedsTheLog) {
+  BarrierRounds rounds;
+  OutcomeCallback complete_marker = rounds.track_marker([](const Outcome&) {});
+  EXPECT_FALSE(rounds.can_complete(BarrierScope::commits, {}));
+  complete_marker({});
+  EXPECT_TRUE(rounds.can_complete(BarrierScope::commits, {}));
 }
 
 class HistoryCheckTest : public testing::Test {

@@ -77,8 +77,7 @@ TEST(ConfigurationTest, ErrorsNameTheLocationKeyAndValue) {
   };
   for (const Case& test_case : std::initializer_list<Case>{
            {"cluster_name", "clustername", R"(quorate.toml:1:1: unknown key "clustername")"},
-           {"weight", "kind = 'replica'\nweight", "so it needs read_only = true"},
-           {"weight", "kind = 'replica'\nread_only = true\nweight", "has no vote"},
+           {"weight", "kind = 'replica'\nweight", "has no vote"},
            {"weight", "kind = 'witness'\nweight", "witnesses are not supported"},
            {"weight", "wieght", R"(:16:1: unknown key "wieght")"},
            {"site = \"west\"", "", R"(:13:1: missing key "site")"},

@@ -1,0 +1,233 @@
+"""Writes, locks and change feeds through replicas, and what read_only = true takes away."""
+
+import shutil
+import signal
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from cluster import Cluster, Node, wait_until
+
+ClusterFactory = Callable[..., Cluster]
+
+
+def start_with_writers(cluster: Cluster) -> Node:
+    """Returns hub-2, whose parent hub-1 is read-only. Its sibling hub-3 writes too."""
+    cluster.define_replica("hub")
+    writer = cluster.define_replica("hub", is_read_only=False)
+    cluster.define_replica("hub", is_read_only=False)
+    cluster.write_configuration()
+    cluster.initialize_cluster()
+    wait_until(lambda: writer.get_status()["tree"]["parent"] == "hub-1", "hub-2 follows hub-1")
+    writer.execute_sql("CREATE TABLE counter AS SELECT 0 AS value")
+    return writer
+
+
+def can_take_lock(node: Node, key: int) -> bool:
+    return bool(node.execute_sql("SELECT pg_try_advisory_xact_lock(%s)", (key,))[0][0])
+
+
+def get_process_id(connection: psycopg.Connection) -> int:
+    return int(connection.execute("SELECT pg_backend_pid()").fetchall()[0][0])
+
+
+@pytest.fixture(scope="module")
+def hub_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=3) as cluster:
+        start_with_writers(cluster)
+        yield cluster
+    shutil.rmtree(cluster.directory / "data")
+
+
+def test_session_reads_its_own_writes(hub_cluster: Cluster) -> None:
+    with hub_cluster.get_node("hub-2").open_connection() as connection:
+        assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
+        connection.execute("CREATE TABLE scans (id serial PRIMARY KEY)")
+        for count in range(1, 101):
+            connection.execute("INSERT INTO scans DEFAULT VALUES")
+            assert connection.execute("SELECT count(*) FROM scans").fetchone() == (count,)
+    assert hub_cluster.nodes[0].execute_sql("SELECT count(*) FROM scans") == [(100,)]
+
+
+@pytest.mark.parametrize("method", ["autocommit", "replay", "read_committed", "for_update"])
+def test_concurrent_increments_never_fail(hub_cluster: Cluster, method: str) -> None:
+    nodes = [hub_cluster.nodes[0], hub_cluster.get_node("hub-2"), hub_cluster.get_node("hub-3")]
+    nodes[1].execute_sql(
+        f"CREATE TABLE {method}_counter (id int PRIMARY KEY, value int);"
+        f"CREATE TABLE {method}_log (id serial PRIMARY KEY, value int UNIQUE);"
+        f"INSERT INTO {method}_counter VALUES (1, 0)"
+    )
+    increment = (
+        f"WITH new AS (UPDATE {method}_counter SET value = value + 1 WHERE id = 1 RETURNING value)"
+        f" INSERT INTO {method}_log (value) SELECT value FROM new"
+    )
+    statements = {
+        "read_committed": ["BEGIN ISOLATION LEVEL READ COMMITTED", increment, "COMMIT"],
+        "for_update": ["BEGIN", f"SELECT FROM {method}_counter FOR UPDATE", increment, "COMMIT"],
+    }.get(method, [increment])
+
+    def run_increments(node: Node) -> None:
+        node.execute_sql("SELECT 1")
+        options = "-c quorate.force_retry=replay" if method == "replay" else ""
+        with node.open_connection(options=options) as connection:
+            for statement in 25 * statements:
+                connection.execute(statement)
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(run_increments, 2 * nodes))
+    assert nodes[2].execute_sql(f"SELECT count(*), max(value) FROM {method}_log") == [(150, 150)]
+
+
+def test_large_transaction_and_online_index(hub_cluster: Cluster) -> None:
+    with hub_cluster.get_node("hub-2").open_connection() as connection:
+        connection.execute("CREATE TABLE labels (id int PRIMARY KEY, image text)")
+        connection.execute(
+            "INSERT INTO labels SELECT id, repeat(md5(id::text), 100)"
+            " FROM generate_series(1, 10000) id"
+        )
+        connection.execute("CREATE UNIQUE INDEX CONCURRENTLY ON labels (md5(image))")
+    query = "SELECT sum(length(image)) FROM labels"
+    assert hub_cluster.nodes[0].execute_sql(query) == [(32_000_000,)]
+    hub_cluster.verify_data()
+
+
+def test_temporary_table_and_notification(hub_cluster: Cluster) -> None:
+    query = "SELECT count(*) FROM pg_class WHERE relname = 'draft'"
+    with hub_cluster.nodes[0].open_connection() as listener:
+        payloads: list[str] = []
+        listener.add_notify_handler(lambda notification: payloads.append(notification.payload))
+        listener.execute("LISTEN arrivals")
+        with hub_cluster.get_node("hub-2").open_connection() as connection:
+            connection.execute("CREATE TEMPORARY TABLE draft AS SELECT 'parcel' AS name")
+            connection.execute("SELECT pg_notify('arrivals', name) FROM draft")
+        wait_until(lambda: listener.execute("SELECT 1") and payloads, "the notification arrives")
+    assert payloads == ["parcel"]
+    wait_until(lambda: hub_cluster.nodes[0].execute_sql(query) == [(0,)], "the table is dropped")
+
+
+@pytest.mark.parametrize("observer_name", ["east-1", "hub-1", "hub-3"])
+def test_transaction_status_is_known_everywhere(hub_cluster: Cluster, observer_name: str) -> None:
+    observer = hub_cluster.get_node(observer_name)
+    with hub_cluster.get_node("hub-2").open_connection() as connection:
+        for ending, expected_status in (("COMMIT", "committed"), ("ROLLBACK", "aborted")):
+            connection.execute("BEGIN")
+            connection.execute("UPDATE counter SET value = value + 1")
+            arguments = connection.execute("SELECT txid_current()").fetchone()
+            assert observer.execute_sql("SELECT txid_status(%s)", arguments) == [("in progress",)]
+            connection.execute(ending)
+            if (observer_name, ending) == ("hub-1", "ROLLBACK"):
+                # That answer needs a commit, which prevents the transaction's own.
+                with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+                    observer.execute_sql("SELECT txid_status(%s)", arguments)
+                hub_cluster.nodes[0].execute_sql("SELECT txid_status(%s)", arguments)
+            status = observer.execute_sql("SELECT txid_status(%s)", arguments)
+            assert status == [(expected_status,)]
+
+
+def test_cluster_views_and_signals_reach_replicas(hub_cluster: Cluster) -> None:
+    nodes = hub_cluster.nodes + hub_cluster.replicas
+    query = "SELECT sum(call_count) FROM quorate.statement_statistics WHERE query ~ '^TABLE'"
+    for node in nodes:
+        node.execute_sql("TABLE counter")
+    for node in nodes:
+        assert node.execute_sql(query) == [(len(nodes),)]
+    for name, expected in (("hub-1", False), ("hub-3", True), ("east-1", True)):
+        with hub_cluster.get_node("hub-2").open_connection() as connection:
+            assert hub_cluster.get_node(name).execute_sql(
+                "SELECT pg_terminate_backend(%s)", (get_process_id(connection),)
+            ) == [(expected,)]
+
+
+def test_slot_continues_between_voter_and_replica(hub_cluster: Cluster) -> None:
+    voter, replica = hub_cluster.nodes[0], hub_cluster.get_node("hub-2")
+    replica.execute_sql("CREATE TABLE parcels (id int PRIMARY KEY)")
+    replica.execute_sql("SELECT pg_create_logical_replication_slot('slot', 'test_decoding')")
+    query = (
+        "SELECT data FROM pg_logical_slot_get_changes('slot', NULL, NULL) WHERE data ~ 'parcels'"
+    )
+    for parcel_id, (writer, reader) in enumerate([(voter, replica), (replica, voter)] * 2):
+        writer.execute_sql("INSERT INTO parcels VALUES (%s)", (parcel_id,))
+        assert reader.execute_sql(query) == [
+            (f"table public.parcels: INSERT: id[integer]:{parcel_id}",)
+        ]
+    replica.execute_sql("SELECT pg_drop_replication_slot('slot')")
+
+
+def test_locks_and_writes_outlast_the_gateway(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=3)
+    writer = start_with_writers(cluster)
+    with writer.open_connection() as holder, writer.open_connection() as block:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        block.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+        block.execute("UPDATE counter SET value = value + 1")
+        gateway = cluster.find_sequencer()
+        assert writer.get_status()["tree"]["gateway"] == gateway.name
+        gateway.kill_process()
+        holder.execute("CREATE TABLE later (id int)")
+        block.execute("COMMIT")
+        voter = cluster.find_sequencer()
+        assert voter.execute_sql("SELECT value FROM counter") == [(1,)]
+        assert not can_take_lock(voter, 1)
+    wait_until(lambda: can_take_lock(voter, 1), "the lock is free")
+
+
+def test_paused_replica_loses_locks_and_transactions(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    writer, voter = start_with_writers(cluster), cluster.nodes[0]
+    with writer.open_connection() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        holder.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+        holder.execute("UPDATE counter SET value = 100")
+        arguments = holder.execute("SELECT txid_current()").fetchone()
+        writer.send_signal(signal.SIGSTOP)
+        voter.execute_sql("UPDATE counter SET value = value + 1")
+        wait_until(lambda: can_take_lock(voter, 1), "the lock is free")
+        assert voter.execute_sql("SELECT txid_status(%s)", arguments) == [("aborted",)]
+        writer.send_signal(signal.SIGCONT)
+        with pytest.raises(psycopg.Error):
+            holder.execute("COMMIT")
+        wait_until(lambda: writer.get_status()["state"] == "synced", "the replica is synced")
+    assert writer.execute_sql("SELECT value FROM counter") == [(1,)]
+
+
+def test_commit_without_an_answer_is_unknown(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    writer = start_with_writers(cluster)
+    with writer.open_connection() as connection:
+        for node in (cluster.nodes[0], cluster.get_node("hub-1")):
+            node.send_signal(signal.SIGSTOP)
+        with pytest.raises(psycopg.Error) as failure:
+            connection.execute("UPDATE counter SET value = value + 1")
+        for node in (cluster.nodes[0], cluster.get_node("hub-1")):
+            node.send_signal(signal.SIGCONT)
+    cluster.wait_until_synced()
+    expected_values = {"08007": (0, 1), "25006": (0,), "57P03": (0,)}[str(failure.value.sqlstate)]
+    writer.execute_sql("UPDATE counter SET value = value + 10")
+    assert writer.execute_sql("SELECT value - 10 FROM counter")[0][0] in expected_values
+
+
+def test_catalog_makes_running_replica_read_only(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    writer = start_with_writers(cluster)
+
+    def set_read_only(is_read_only: bool) -> None:
+        writer.settings["read_only"] = is_read_only
+        cluster.write_configuration()
+        assert "node update" in cluster.run_command("status", check=False).stderr
+        cluster.run_command("node", "update", "--node", writer.name)
+        wait_until(lambda: writer.get_status()["is_read_only"] == is_read_only, "it has changed")
+        writer.wait_for_state("synced")
+
+    with writer.open_connection() as holder, writer.open_connection() as earlier_session:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        set_read_only(True)
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            earlier_session.execute("UPDATE counter SET value = 1")
+        wait_until(lambda: can_take_lock(cluster.nodes[0], 1), "the lock is free")
+        with pytest.raises(psycopg.OperationalError):
+            holder.execute("SELECT 1")
+    assert writer.execute_sql("SELECT pg_is_in_recovery()") == [(True,)]
+    set_read_only(False)
+    writer.execute_sql("UPDATE counter SET value = value + 2")
+    assert cluster.nodes[0].execute_sql("SELECT value FROM counter") == [(2,)]
