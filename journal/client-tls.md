@@ -39,3 +39,21 @@ client's first message would keep two. Locking clients out is not worth 4% of a 
 In that commit, OpenSSL still verifies a client's certificates, so that the rules for chains, purposes and revocation do not change. GnuTLS reads a record's header and body separately, so it needs a read-ahead buffer.
 
 The tests of key types remain. They showed that OpenSSL refuses client certificates with P-384 and P-521 keys under TLS 1.2, because it applies the list of key exchange groups to them.
+
+## How OpenSSL is called
+
+Half of OpenSSL's 10 us per write was in twenty instructions, each the first load from a cache line. A trace of one record's loads and stores showed 36 to 39 lines in five blocks: 17 to 20 of the `SSL` object's 119, its session,
+its BIO, a cipher context, and the provider's keys and tables. A connection is used every 170 ms, so all are cold, and each is found through the previous one. [An earlier prefetch](origin-floor.md#not-adopted) took the whole `SSL` object and nothing else.
+
+`TlsWorkingSet` prefetches exactly those lines. OpenSSL has no accessor for the cipher's blocks, so an allocation hook recognizes them during the handshake, by the source file that OpenSSL names.
+The offsets and names are those of 3.0, but only prefetches use them.
+
+Three nodes of one loop, 12,000 writes a second, the test build, a busy machine. Switches alternated every 0.2 s, or every 5 s under `perf`:
+
+| Change | us per write | Kept |
+|---|---|---|
+| The prefetch | -3.2 ± 1.4. By the profile, OpenSSL falls from 12.0 to 8.4, and prefetching takes 0.9 more | Yes |
+| A thread reuses its record buffers, of 8 and 16 KiB, without the allocator | By the profile, jemalloc falls from 2.8 to 2.0, and the hooks take 0.1 more | Yes |
+| No check of the error queue before a call, and `syscall()` instead of the cancellable `send()` and `recv()` | +0.8 ± 1.4 | No. `SSL_get_error()` needs an empty queue |
+
+Read-ahead and a single BIO were in place already. The rest is flat: each direction runs about 550 cache lines of code in 75 pages. The provider's parameter lists are about 1 us of that, and only the deprecated engines avoid them.

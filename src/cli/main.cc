@@ -15,6 +15,7 @@
 #include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
 #include "cli/repository_commands.h"
+#include "pgwire/tls_allocator.h"
 #include "replication/tree/replica_registry.h"
 #include "runtime/fiber.h"
 #include "server/errors.h"
@@ -427,6 +428,7 @@ int main(int argument_count, char** argument_values) {
     std::perror("quorate: cannot open /dev/null");
     return EXIT_FAILURE;
   }
+  quorate::pgwire::install_tls_allocator();
   std::signal(SIGPIPE, SIG_IGN);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   quorate::set_default_thread_stack_size();

@@ -141,7 +141,12 @@ void Connection::start_fiber() {
 void Connection::process_input() {
   add_fiber_working_set(this, sizeof(*this));
   if (session_) {
-    reader_.prefetch_buffer();
+    if (dispatcher_->has_detached_message()) {
+      stream_.prefetch_state(TlsDirection::output);
+    } else {
+      stream_.prefetch_state(TlsDirection::input);
+      reader_.prefetch_buffer();
+    }
     session_->prefetch_state();
     channel_.reserve_output();
   }

@@ -44,6 +44,21 @@ void clear_tls_errors() {
   }
 }
 
+// These return 0 unless they succeed.
+std::size_t read_record(SSL& tls, std::span<char> buffer) {
+  const RecordBufferScope scope(TlsDirection::input);
+  clear_tls_errors();
+  std::size_t byte_count = 0;
+  return SSL_read_ex(&tls, buffer.data(), buffer.size(), &byte_count) == 1 ? byte_count : 0;
+}
+
+std::size_t write_record(SSL& tls, std::string_view bytes) {
+  const RecordBufferScope scope(TlsDirection::output);
+  clear_tls_errors();
+  std::size_t byte_count = 0;
+  return SSL_write_ex(&tls, bytes.data(), bytes.size(), &byte_count) == 1 ? byte_count : 0;
+}
+
 [[noreturn]] void throw_tls_failure() {
   clear_tls_errors();
   throw sql::ConnectionClosedError();
@@ -176,11 +191,12 @@ bool SocketStream::continue_tls_handshake() {
     }
     int error = SSL_ERROR_NONE;
     login_queue_.run_tls_step([&] {
-      error = SSL_get_error(tls_, SSL_do_handshake(tls_));
+      error = SSL_get_error(tls_, tls_working_set_.run_handshake_step(*tls_));
       clear_tls_errors();
     });
     if (error == SSL_ERROR_NONE) {
       is_in_tls_handshake_ = false;
+      tls_working_set_.finish_handshake(*tls_);
       is_readable_ = true;
     } else if (error == SSL_ERROR_WANT_WRITE && !are_waits_aborted_) {
       // The socket's edge may have passed during the offloaded call.
@@ -209,9 +225,7 @@ std::size_t SocketStream::read_available(std::span<char> buffer) {
     return 0;
   }
   while (is_readable_ || SSL_has_pending(tls_) != 0) {
-    std::size_t byte_count = 0;
-    clear_tls_errors();
-    if (SSL_read_ex(tls_, buffer.data(), buffer.size(), &byte_count) == 1) {
+    if (const std::size_t byte_count = read_record(*tls_, buffer); byte_count > 0) {
       return byte_count;
     }
     const int error = SSL_get_error(tls_, 0);
@@ -235,9 +249,8 @@ std::size_t SocketStream::write_available(std::string_view bytes) {
     }
     return byte_count < 0 ? 0 : static_cast<std::size_t>(byte_count);
   }
-  std::size_t byte_count = 0;
-  clear_tls_errors();
-  if (SSL_write_ex(tls_, bytes.data(), bytes.size(), &byte_count) != 1) {
+  const std::size_t byte_count = write_record(*tls_, bytes);
+  if (byte_count == 0) {
     const int error = SSL_get_error(tls_, 0);
     if (error != SSL_ERROR_WANT_WRITE && error != SSL_ERROR_WANT_READ) {
       throw_tls_failure();

@@ -8,6 +8,7 @@
 
 #include "common/time.h"
 #include "pgwire/byte_stream.h"
+#include "pgwire/tls_working_set.h"
 
 struct ssl_ctx_st;
 struct ssl_st;
@@ -45,6 +46,12 @@ class SocketStream final : public ByteStream {
   }
   [[nodiscard]] std::optional<std::string> get_channel_binding() const override;
 
+  // Call it shortly before a read or a write.
+  void prefetch_state(TlsDirection direction) const {
+    if (tls_ != nullptr) {
+      tls_working_set_.prefetch_state(*tls_, direction);
+    }
+  }
   // Records epoll's `events` and resumes a waiting fiber.
   void handle_events(std::uint32_t events);
   // Whether later reads ask for the kernel's receive time, which needs SO_TIMESTAMP.
@@ -92,6 +99,7 @@ class SocketStream final : public ByteStream {
   std::optional<MonotonicTime> arrival_time_;
   Fiber* waiting_fiber_ = nullptr;
   ssl_st* tls_ = nullptr;
+  TlsWorkingSet tls_working_set_;
   const TlsContextSource& get_tls_context_;
   LoginQueue& login_queue_;
 };
