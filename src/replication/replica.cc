@@ -270,7 +270,8 @@ void Voter::run_step() {
 MonotonicTime Voter::drain_inbox_if_due() {
   // The sequencer sends no message, and paces its own batches.
   const MonotonicTime drain_time = last_drain_time_ + pacing_.submission_interval;
-  if (inbox_time_ && (sequencer_ || thread_.current_time >= drain_time)) {
+  const bool is_unpaced = last_drain_count_ <= max_unpaced_entry_count && origin_.is_idle();
+  if (inbox_time_ && (sequencer_ || is_unpaced || thread_.current_time >= drain_time)) {
     drain_inbox();
   }
   return inbox_time_ ? drain_time + pacing_.max_deferral : MonotonicTime::max();
@@ -356,6 +357,7 @@ void Voter::drain_inbox() {
     local.times.submit_time = submit_time;
   }
   last_drain_time_ = thread_.current_time;
+  last_drain_count_ = submissions.size();
   // A refused release of a lock is repeated only when the node is next reported as synced.
   const NodeState state = node_state_.get_reported_state();
   if (state == NodeState::synced) {

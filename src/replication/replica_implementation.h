@@ -175,6 +175,7 @@ class Voter final : public Replica {
   // When the oldest submission in inbox_ arrived.
   std::optional<MonotonicTime> inbox_time_;
   MonotonicTime last_drain_time_;
+  std::size_t last_drain_count_ = 0;
 };
 
 }  // namespace quorate

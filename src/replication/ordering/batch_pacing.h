@@ -9,6 +9,10 @@ namespace quorate {
 
 class GroupMember;
 
+// After a batch or a message of at most this many entries, the next waits only until that one is
+// done, if that is sooner than its interval. So few clients gain nothing from sharing a batch.
+inline constexpr std::size_t max_unpaced_entry_count = 3;
+
 // How long work is accumulated. A batch, a message and a wake-up each cost far more than an
 // entry, so between distant sites a small share of the round trip saves most of them. See
 // journal/commit-pipeline.md.

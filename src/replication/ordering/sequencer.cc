@@ -5,6 +5,7 @@
 
 #include "common/assert.h"
 #include "common/status_macros.h"
+#include "replication/ordering/batch_pacing.h"
 
 namespace quorate {
 namespace {
@@ -153,6 +154,10 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
   if (has_urgent_request_) {
     batch_interval = options.min_batch_interval;
   }
+  if (last_batch_entry_count_ <= max_unpaced_entry_count &&
+      group.get_stable_sequence_number() == group.get_log().get_last_position().sequence_number) {
+    batch_interval = Duration::zero();
+  }
   const bool has_work = may_admit || orderer_->has_unflushed_entries();
   if (has_work && current_time - last_batch_time_ < batch_interval) {
     if (may_admit) {
@@ -269,12 +274,14 @@ void Sequencer::flush(bool may_admit) {
   }
   has_urgent_request_ &= !accepted_.empty();
   last_flush_time_ = parts_.thread.current_time;
+  const SequenceNumber previous_end = parts_.group.get_log().get_last_position().sequence_number;
   if (const std::size_t byte_count =
           orderer_->flush(submissions, parts_.group, leases_, parts_.thread.current_time);
       byte_count > 0) {
     last_batch_time_ = parts_.thread.current_time;
-    unstable_flushes_.push_back(
-        {parts_.group.get_log().get_last_position().sequence_number, byte_count});
+    const SequenceNumber end = parts_.group.get_log().get_last_position().sequence_number;
+    last_batch_entry_count_ = end - previous_end;
+    unstable_flushes_.push_back({end, byte_count});
     unstable_byte_count_ += byte_count;
   }
   if (!requests.empty()) {

@@ -106,6 +106,7 @@ class Sequencer {
   MonotonicTime opening_time_ = parts_.thread.current_time;
   MonotonicTime first_batch_time_;
   MonotonicTime last_batch_time_;
+  std::uint64_t last_batch_entry_count_ = 0;
   MonotonicTime last_flush_time_;
 };
 

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "manual_runtime.h"
+#include "replication/ordering/batch_pacing.h"
 #include "support/memory_storage.h"
 #include "unit/group/test_cluster.h"
 
@@ -104,6 +105,26 @@ TEST_F(SequencerTest, RequestStartsOnArrivalAndSharesTheNextBatchWithWriteSets) 
   EXPECT_EQ(headers[0].entry_count, 3);
   EXPECT_EQ(headers[0].timestamp, group.estimate_cluster_time().earliest);
   EXPECT_TRUE(requests.empty());
+}
+
+TEST_F(SequencerTest, OnlyATinyBatchThatIsStableEndsTheInterval) {
+  const auto order_write_sets = [this](std::size_t count, Duration delay) {
+    const SequenceNumber previous_end = group.get_log().get_last_position().sequence_number;
+    SubmissionBatch batch{.epoch = sequencer->get_epoch(),
+                          .lowest_pending_counter = 1,
+                          .first_counter = std::exchange(next_counter, next_counter + count)};
+    batch.submissions.resize(count,
+                             {SubmissionKind::write_set, SharedBytes(make_read_set(no_expiry))});
+    cluster.advance_time(delay);
+    thread.current_time += delay;
+    EXPECT_FALSE(sequencer->accept_batch(group.get_identity().node, BootId{1}, std::move(batch)));
+    std::ignore = sequencer->order_submissions(applied_state, /*batch_interval=*/1h);
+    return group.get_log().get_last_position().sequence_number - previous_end;
+  };
+  EXPECT_EQ(order_write_sets(1, 100ms), 1);
+  EXPECT_EQ(order_write_sets(max_unpaced_entry_count, 1ms), 0);
+  EXPECT_EQ(order_write_sets(1, 100ms), max_unpaced_entry_count + 1);
+  EXPECT_EQ(order_write_sets(1, 100ms), 0);
 }
 
 TEST_F(SequencerTest, RequestWaitsForAnEarlierMarker) {
