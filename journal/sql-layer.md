@@ -99,9 +99,8 @@ at once, so long text is scanned in chunks and tokens are limited too: 16 MiB of
 take gigabytes. The library cannot yield, so text above 64 KiB is parsed on a worker thread.
 
 About 80% of the parse time is protobuf-c packing and unpacking, because a `Node` has over 200
-alternatives that it walks for each node; Bison and the scanner take 5%. Intercepting the tree before
-it is packed would save about 13 us per unprepared statement, but depends on the library's internal
-symbols, so it was not done.
+alternatives that it walks for each node; Bison and the scanner take 5%. The tree is now
+[intercepted before it is packed](unprepared-statements.md#the-gaps-to-postgresql).
 
 Whether a date or time literal may be folded into a shared plan is decided by parsing it twice, with
 different time zones and clocks. That needs no list of special spellings.

@@ -1,17 +1,9 @@
 #include "sql/parser/nodes.h"
 
-#include <cstring>
+#include "sql/parser/message_members.h"
 
 namespace quorate::sql {
 namespace {
-
-template <typename T>
-T read_member(const ProtobufCMessage& message, unsigned offset) {
-  T member;
-  std::memcpy(static_cast<void*>(&member), reinterpret_cast<const char*>(&message) + offset,
-              sizeof(member));  // NOLINT(bugprone-sizeof-expression): T may be a pointer.
-  return member;
-}
 
 // Every alternative of a Node is a message pointer at the same offset.
 const ProtobufCMessage* get_payload(const Node& node) {

@@ -13,6 +13,7 @@
 #include "runtime/worker_thread.h"
 #include "sql/parser/assignment_copies.h"
 #include "sql/parser/grammar_differences.h"
+#include "sql/parser/library_parser.h"
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
 #include "sql/parser/operator_runs.h"
@@ -117,7 +118,9 @@ std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
   check_nesting_depth(tree->text);
 
   const std::string parsed_text = replace_comments(text);
-  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(parsed_text.c_str());
+  const PgQuery__ParseResult* root = nullptr;
+  const PgQueryProtobufParseResult result =
+      parse_into_arena(parsed_text.c_str(), tree->arena, root);
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
     // The library counts characters, and a replaced comment has one for each of its bytes.
@@ -128,13 +131,11 @@ std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
         .with_hint(get_parse_error_hint(result.error->message))
         .with_position(get_error_position(text, location));
   }
-  const auto& root = tree->arena.unpack_message<PgQuery__ParseResult>(
-      pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len});
 
   const std::string_view source_text = tree->text;
   std::vector<ParsedStatement> statements;
-  statements.reserve(root.n_stmts);
-  for (const PgQuery__RawStmt* statement : std::span(root.stmts, root.n_stmts)) {
+  statements.reserve(root->n_stmts);
+  for (const PgQuery__RawStmt* statement : std::span(root->stmts, root->n_stmts)) {
     const std::size_t size = statement->stmt_len > 0 ? statement->stmt_len : std::string::npos;
     statements.push_back(
         {tree, statement->stmt, source_text, source_text.substr(statement->stmt_location, size)});
