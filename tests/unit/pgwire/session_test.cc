@@ -55,6 +55,36 @@ TEST_F(SessionTest, QueriesThatDifferInLiteralsShareOnePlan) {
   EXPECT_EQ(node.engine.get_statistics().plan_cache_miss_count, miss_count);
 }
 
+TEST_F(SessionTest, StatementsOfOneQuerySharePlansAndCommitTogether) {
+  const auto insert_parcels = [this](int first_id, int second_id) {
+    return client.run_query(fmt::format(
+        "INSERT INTO parcels VALUES ({}); INSERT INTO parcels (id) VALUES ({}) RETURNING id",
+        first_id, second_id));
+  };
+  for (int id = 0; id < 3; ++id) {
+    insert_parcels(id, 10 + id);
+  }
+  const std::uint64_t miss_count = node.engine.get_statistics().plan_cache_miss_count;
+  EXPECT_EQ(insert_parcels(20, 21), "C(INSERT 0 1) T D(21) C(INSERT 0 1) Z(I)");
+  EXPECT_EQ(insert_parcels(22, 20), "C(INSERT 0 1) T E(23505) Z(I)");
+  EXPECT_EQ(node.engine.get_statistics().plan_cache_miss_count, miss_count);
+  EXPECT_EQ(client.run_query("SELECT max(id) FROM parcels"), "T D(21) C(SELECT 1) Z(I)");
+}
+
+TEST_F(SessionTest, CallsThatDifferInArgumentsShareOnePlan) {
+  client.run_query(
+      "CREATE FUNCTION add_one(number int) RETURNS int LANGUAGE plpgsql AS "
+      "'BEGIN RETURN number + 1; END'");
+  for (const char* prefix : {"SELECT add_one(", "SELECT * FROM add_one(number => "}) {
+    for (int number = 0; number < 3; ++number) {
+      client.run_query(fmt::format("{}{})", prefix, number));
+    }
+    const std::uint64_t miss_count = node.engine.get_statistics().plan_cache_miss_count;
+    EXPECT_EQ(client.run_query(fmt::format("{}7)", prefix)), "T D(8) C(SELECT 1) Z(I)");
+    EXPECT_EQ(node.engine.get_statistics().plan_cache_miss_count, miss_count) << prefix;
+  }
+}
+
 TEST_F(SessionTest, SharedPlanRejectsAnOversizedLiteralWithoutAMatchingRow) {
   const auto update_parcel = [this](std::int64_t id) {
     return client.run_query(fmt::format("UPDATE parcels SET id = {} WHERE id < 0", id));

@@ -72,9 +72,34 @@ void add_number(ScannedQuery& query, std::string_view text) {
   query.literals.push_back({text, number.type, std::move(number.value)});
 }
 
+// The call of `SELECT f(...)` or `SELECT ... FROM f(...)`, or null. Other clauses could repeat the
+// call, or have parameters of their own.
+const PgQuery__FuncCall* find_only_call(const Node& statement) {
+  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
+    return nullptr;
+  }
+  const PgQuery__SelectStmt& select = *statement.select_stmt;
+  if (is_present(select.where_clause) || is_present(select.having_clause) ||
+      select.with_clause != nullptr ||
+      select.n_group_clause + select.n_sort_clause + select.n_distinct_clause > 0) {
+    return nullptr;
+  }
+  const Node* call = nullptr;
+  if (select.n_from_clause == 0 && select.n_target_list == 1) {
+    call = select.target_list[0]->res_target->val;
+  } else if (select.n_from_clause == 1 &&
+             select.from_clause[0]->node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION &&
+             select.from_clause[0]->range_function->n_functions == 1) {
+    call = get_list_items(*select.from_clause[0]->range_function->functions[0])[0];
+  }
+  return is_present(call) && call->node_case == PG_QUERY__NODE__NODE_FUNC_CALL ? call->func_call
+                                                                               : nullptr;
+}
+
 // Collects the offsets of the constants for which a parameter of the same type is equivalent: those
-// stored in a column, or combined with one by an operator. Elsewhere a constant may name a column
-// (ORDER BY 1), decide a result type, be compared as syntax (GROUP BY) or guide the planner (LIKE).
+// stored in a column, combined with one by an operator, or passed to a routine. Elsewhere a
+// constant may name a column (ORDER BY 1), decide a result type, be compared as syntax (GROUP BY)
+// or guide the planner (LIKE).
 class ValueLiteralFinder {
  public:
   void visit_statement(const Node& statement) {
@@ -93,6 +118,13 @@ class ValueLiteralFinder {
       for (const Node* row : QUORATE_NODES(source, values_lists)) {
         visit_expression(row, true);
       }
+    }
+  }
+
+  void visit_arguments(const PgQuery__FuncCall& call) {
+    for (const Node* argument : QUORATE_NODES(call, args)) {
+      const bool is_named = argument->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+      visit_expression(is_named ? argument->named_arg_expr->arg : argument, true);
     }
   }
 
@@ -210,12 +242,17 @@ bool scan_query(std::string_view text, ScannedQuery& query) {
 }
 
 LiteralTemplate::LiteralTemplate(std::string_view query_text, const ScannedQuery& query,
-                                 const Node& statement) {
+                                 const Node& statement, std::ptrdiff_t text_offset) {
   ValueLiteralFinder finder;
-  finder.visit_statement(statement);
+  if (const PgQuery__FuncCall* call = find_only_call(statement)) {
+    is_function_call = true;
+    finder.visit_arguments(*call);
+  } else {
+    finder.visit_statement(statement);
+  }
   const char* copied_end = query_text.data();
   for (const QueryLiteral& literal : query.literals) {
-    if (!finder.is_value(literal.text.data() - query_text.data())) {
+    if (!finder.is_value(text_offset + (literal.text.data() - query_text.data()))) {
       fixed_literals.emplace_back(literal.text);
       continue;
     }

@@ -3,6 +3,7 @@
 // Lets simple queries that differ only in literals share one plan, without being parsed.
 // See journal/unprepared-statements.md.
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -40,9 +41,10 @@ struct ScannedQuery {
 
 // One shape, with parameters in place of the literals that are mere values.
 struct LiteralTemplate {
-  // `statement` is the parse tree of `query_text`, from which `query` was scanned.
+  // `statement` is the parse tree of `query_text`, from which `query` was scanned. Its
+  // locations count `text_offset` bytes before that text.
   LiteralTemplate(std::string_view query_text, const ScannedQuery& query,
-                  const PgQuery__Node& statement);
+                  const PgQuery__Node& statement, std::ptrdiff_t text_offset);
 
   // Whether the template has parameters, and `query` agrees with it in the other literals.
   [[nodiscard]] bool matches_query(const ScannedQuery& query) const;
@@ -55,6 +57,8 @@ struct LiteralTemplate {
   std::vector<Type> type_hints;
   // Per literal: nullopt for a parameter, otherwise its text.
   std::vector<std::optional<std::string>> fixed_literals;
+  // The statement is one call of a function, and the parameters are its arguments.
+  bool is_function_call = false;
   // A catalog under which `text` cannot be planned, or would be planned worse than with literals.
   std::optional<std::uint64_t> unusable_catalog_version;
 };

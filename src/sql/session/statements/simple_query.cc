@@ -6,6 +6,7 @@
 #include <absl/hash/hash.h>
 
 #include "sql/parser/tokens.h"
+#include "sql/planner/plan_body.h"
 #include "sql/session/compiled/compiled_request.h"
 #include "sql/session/prepared/literal_template.h"
 #include "sql/session/prepared/statement_types.h"
@@ -83,6 +84,12 @@ bool reads_only_plain_tables(const Plan& plan) {
   });
 }
 
+// A built-in function may be planned by its constant arguments, as nextval() is.
+bool is_equivalent_plan(const Plan& plan, const LiteralTemplate& literal_template) {
+  return (!literal_template.is_function_call || plan.body->calls_routine) &&
+         reads_only_plain_tables(plan);
+}
+
 // Reporting a cancellation consumes it, so parsing the query instead would let it run.
 void rethrow_if_canceled(const SqlError& error) {
   if (error.sqlstate == SqlState::query_canceled) {
@@ -109,7 +116,7 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
     } else {
       environment.plan_statement(statement);
     }
-    return reads_only_plain_tables(*statement->plan) ? statement : nullptr;
+    return is_equivalent_plan(*statement->plan, literal_template) ? statement : nullptr;
   } catch (const SqlError& error) {
     rethrow_if_canceled(error);
     return nullptr;
@@ -126,10 +133,10 @@ bool run_from_template(SessionState& session, std::string_view text, const Scann
       !literal_template.matches_query(query)) {
     return false;
   }
-  if (CompiledRequest::is_permitted(session)) {
+  if (!session.has_multiple_statements && CompiledRequest::is_permitted(session)) {
     const StatementPointer cached =
         environment.find_cached_statement(literal_template.text, literal_template.type_hints);
-    if (cached && cached->is_compilable && reads_only_plain_tables(*cached->plan) &&
+    if (cached && cached->is_compilable && is_equivalent_plan(*cached->plan, literal_template) &&
         try_run_compiled(session, cached, [&] {
           return literal_template.extract_parameters(query, cached->plan->literal_input_types,
                                                      environment.get_evaluation());
@@ -156,6 +163,39 @@ bool run_from_template(SessionState& session, std::string_view text, const Scann
   return true;
 }
 
+// As run_from_template(), with the template of the text's shape. If the shape has none yet, sets
+// `new_shape`, for store_template().
+bool find_and_run_template(SessionState& session, std::string_view text,
+                           std::optional<ScannedQuery>& new_shape) {
+  ScannedQuery query;
+  // The audit log gets the literals.
+  if (session.monitor.get_record().is_audited || !scan_query(text, query)) {
+    return false;
+  }
+  const StatementPointer known_shape =
+      session.environment.get_shard().plan_cache.find_statement(make_template_key(query));
+  if (!known_shape) {
+    new_shape = std::move(query);
+    return false;
+  }
+  return run_from_template(session, text, query, *known_shape->literal_template);
+}
+
+// For one of several statements. As for a single one, a plan of the very same text is preferred.
+bool try_run_part_from_template(SessionState& session, const ParsedStatement& parsed) {
+  if (session.environment.find_cached_statement(parsed.text, {})) {
+    return false;
+  }
+  std::optional<ScannedQuery> new_shape;
+  const bool has_run = find_and_run_template(session, parsed.text, new_shape);
+  if (new_shape) {
+    store_template(session, *new_shape,
+                   LiteralTemplate(parsed.text, *new_shape, *parsed.node,
+                                   parsed.text.data() - parsed.source_text.data()));
+  }
+  return has_run;
+}
+
 void run_statements(SessionState& session, std::string_view text) {
   if (session.restart_point.get_statement_index() == 0) {
     report_long_identifiers(session, text);
@@ -167,21 +207,16 @@ void run_statements(SessionState& session, std::string_view text) {
     }
     return;
   }
-  ScannedQuery query;
-  // The audit log gets the literals.
-  const bool has_shape = !session.monitor.get_record().is_audited && scan_query(text, query);
-  const StatementPointer known_shape =
-      has_shape
-          ? session.environment.get_shard().plan_cache.find_statement(make_template_key(query))
-          : nullptr;
-  if (known_shape && run_from_template(session, text, query, *known_shape->literal_template)) {
+  std::optional<ScannedQuery> new_shape;
+  if (find_and_run_template(session, text, new_shape)) {
     return;
   }
   const std::vector<ParsedStatement> statements = session.environment.parse_text(text);
   if (statements.empty()) {
     session.channel.send_empty_query_response();
-  } else if (statements.size() == 1 && has_shape && !known_shape) {
-    store_template(session, query, LiteralTemplate(text, query, *statements.front().node));
+  } else if (statements.size() == 1 && new_shape) {
+    store_template(session, *new_shape,
+                   LiteralTemplate(text, *new_shape, *statements.front().node, 0));
   }
   session.has_multiple_statements = statements.size() > 1;
   const std::size_t first_index = session.restart_point.get_statement_index();
@@ -191,6 +226,9 @@ void run_statements(SessionState& session, std::string_view text) {
       session.restart_point.advance_point(index);
       session.monitor.end_work();
       session.begin_work(session.environment.get_evaluation().statement_time);
+    }
+    if (session.has_multiple_statements && try_run_part_from_template(session, parsed)) {
+      continue;
     }
     StatementPointer statement =
         classify_statement(parsed, session.has_multiple_statements ? parsed.text : text, {});
