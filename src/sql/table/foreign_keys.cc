@@ -118,8 +118,8 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   const std::string prefix = make_storage_prefix(row_storage_id);
   if (WriteDependencies* dependencies = transaction.get_locks().find_write_dependencies()) {
     dependencies->require_table_lock(make_referenced_table_key(foreign_key.parent->oid));
-    if (table != foreign_key.parent) {
-      dependencies->require_table_lock(make_referenced_table_key(table->oid));
+    if (entry->table != foreign_key.parent) {
+      dependencies->require_table_lock(make_referenced_table_key(entry->table->oid));
     }
     dependencies->add_reference(make_storage_prefix(index.storage_id), key);
     if (!is_clustered) {
