@@ -49,7 +49,12 @@ A changed primary key looks like a deletion. The first build skipped such a row,
 | Store a pointer from the old key | Exact, but a new kind of stored key |
 | Run again after every deletion | Queues that delete their jobs would repeat all the time |
 | Run again if the deleting commit has also added a row to the table | Built first. It missed shifted and swapped keys, and repeated a queue that replaces its jobs |
-| A log record for each statement that changes keys | Chosen. `MovedRows` searches the log since the view for a skipped row, and only the last writer's commit for one that still matches |
+| A log record for each statement that changes keys | Built next. It searched the log since the view only for a skipped row, so it missed a key that another row took and changed again. A statement that could not run again skipped the row |
+| A log record for each changed key | Chosen. `MovedRows` searches the log for every row that differs from the view. A node remembers the part without such records, so a hot row's waiters read each entry once. The records are exact enough for a statement that cannot run again to get 40001 |
+| Follow the row to its new key, as PostgreSQL does | Not built. The recheck omits the conditions on the key, and the row's next lock would be out of order |
+
+A `LEFT JOIN LATERAL` kept a partner that no longer matched its locked row, because the subquery's conditions are below the join. Of 16 shapes of joins, three differed from PostgreSQL 15 in
+a final run. The recheck now includes the conditions of a subquery without aggregates or limits, and PostgreSQL too keeps the partner from the others.
 
 Independent testing (a model) found a lost row in the first build: `UPDATE t SET id = id + 1` gave a concurrently deleted key to another row, and then took
 the scan's old row at that key for its own write. The comparison now ignores the writes that follow the view.
@@ -75,7 +80,13 @@ acted on a later commit. Deferring all confirmations to the end of a pipeline wo
 ## What stayed
 
 `DeferredWriteLocks` serves transactions that cannot restart with write locks: a later statement of an implicit transaction, a replayed block, and a block after a
-schema statement. Only its state for a statement that left the level midway is gone. The limit of 64 runs still bounds `FOR UPDATE` at the higher levels.
+schema statement. Only its state for a statement that left the level midway is gone. Its unchanged rows have moved to the commit's claim, apart from the request before a later lock.
+
+Neither it nor the limit of 64 runs depends on the cluster version, so the end of version 5 would not remove them:
+
+- Without `DeferredWriteLocks`, a `SKIP LOCKED` search after an unlocked write must be certified, which [gave 40001 to 80% of a queue's jobs](bugs/skip-locked-missed-lock-holder.md). Restarting with write locks is
+  impossible once a result has been sent, and taking them from the start would cost every implicit transaction a round trip for each write, and its replay.
+- The limit bounds only `FOR UPDATE` above `READ COMMITTED`. A final run would recheck one row on a later snapshot than the statement's other reads, which those levels forbid. So the whole statement runs again, and new rows can keep it doing so.
 
 ## Costs
 

@@ -1,10 +1,9 @@
 # Above READ COMMITTED, a write that leaves its row unchanged passes the row's holder
 
-- **Status:** Open.
 - **Found by:** Independent checking of histories (a model): 4 repeated invoice numbers in 3,147 commits.
 - **Symptom:** A `READ COMMITTED` block holds a row `FOR UPDATE` and counts the invoices. At `SERIALIZABLE` or `REPEATABLE READ`, another
   transaction runs `ON CONFLICT DO UPDATE ... WHERE false` on that row, or a write that a trigger skips, and issues an invoice without waiting. Both commit one number.
-- **Cause:** `record_unchanged_row` applies the [earlier fix](unchanged-row-passed-its-holder.md) only to a transaction that has been at `READ COMMITTED`.
+- **Cause:** `record_unchanged_row` applied the [earlier fix](unchanged-row-passed-its-holder.md) only to a transaction that has been at `READ COMMITTED`.
 - **Failed attempt:** Without that condition the expected failures pass, but the default level then takes real locks, for these rows and all its writes.
   Each transaction below runs a conditional upsert and inserts an event. The figures are the ranges of three runs of 2.5 s, on three local nodes of a busy host.
 
@@ -22,7 +21,8 @@
   - Locking only if the node knows of a holder: a lock can be granted between that check and the commit.
   - Listing the row among the claim's parents: that waits only for `FOR UPDATE`, not for `FOR NO KEY UPDATE`, `FOR SHARE` or a write.
   - Listing it among the rows whose unique keys change: the commit would also wait for `FOR KEY SHARE`, so for every `READ COMMITTED` writer of a child, and for implicit locks.
-- **Not built:** A list of unchanged rows in the commit's `LockClaim`, which the sequencer checks against explicit holders only. It needs no round trip, and
-  two such commits would not exclude each other. It needs a new encoding behind a cluster version. A replay must add the rows that only it leaves unchanged,
-  `wait_for_write_lock` must include them in its turn, and `ReferenceLocks` must request them before a later lock.
-- **Test:** `test_write_waits_for_holder_at_every_level` in `tests/cluster/locks/test_unchanged_row_locks.py`, an expected failure.
+- **Fix:** From cluster version 6, the commit's `LockClaim` lists the unchanged rows, and the sequencer checks them against explicit holders only. It needs no round trip, and
+  two such commits do not exclude each other. A replay adds the rows that only it leaves unchanged, and `ReferenceLocks` requests them before a later lock. They count as releases,
+  or an early grant would let the next holder miss the commit. Implicit transactions at `READ COMMITTED` use the list too, which saves their request before the commit and lets them be replayed.
+- **Cost:** A compiled request has no claim, so one that leaves a row unchanged runs again as an ordinary transaction. That was not measured.
+- **Tests:** `tests/cluster/locks/test_unchanged_row_locks.py`.

@@ -30,6 +30,9 @@ void EarlyGrantPolicy::begin_entry(SequenceNumber sequence_number, WallTime expi
 }
 
 void EarlyGrantPolicy::record_commit(const LockClaim& claim, std::string_view read_set) {
+  if (claim.unchanged_rows) [[unlikely]] {
+    releases_.record_release(*claim.unchanged_rows);
+  }
   if (current_time_ >= reference_deadline_ || claim.staged_keys) {
     unrecorded_position_ = releases_.get_position();
     return;

@@ -21,7 +21,8 @@ void transfer_claim(auto& archive, char tag, auto& claim) {
     archive(claim.staged_keys, claim.referenced_rows);
   }
   if (tag >= named_claim_tag) {
-    archive(claim.required_epochs, claim.offered_transfers, claim.received_transfers);
+    archive(claim.required_epochs, claim.offered_transfers, claim.received_transfers,
+            claim.unchanged_rows);
   }
 }
 
@@ -50,7 +51,7 @@ void validate_request(const LockRequest& request) {
 
 void attach_lock_claim(std::string& read_set, const LockClaim& claim) {
   const bool has_names = !claim.required_epochs.empty() || !claim.offered_transfers.empty() ||
-                         !claim.received_transfers.empty();
+                         !claim.received_transfers.empty() || claim.unchanged_rows;
   const char tag = has_names                                             ? named_claim_tag
                    : claim.staged_keys || !claim.referenced_rows.empty() ? extended_claim_tag
                                                                          : claim_tag;
@@ -66,6 +67,9 @@ LockClaim detach_lock_claim(std::string_view& read_set) {
     Decoder decoder(read_set.substr(1));
     transfer_claim(decoder, read_set.front(), claim);
     read_set = decoder.get_remaining();
+    if (claim.unchanged_rows) {
+      validate_request(*claim.unchanged_rows);
+    }
   }
   return claim;
 }

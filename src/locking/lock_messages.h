@@ -129,6 +129,9 @@ struct LockClaim {
   // It commits only if each of these requests was granted with the commit that offered its token.
   // Nobody can have written their keys since, so those are not certified.
   std::vector<LockTransfer> received_transfers;
+  // From that version too: rows that its writes have left unchanged, in the modes of those writes.
+  // They are held against explicit locks only. Just the intervals and their modes matter.
+  std::optional<LockRequest> unchanged_rows;
 
   void require_grant(std::uint64_t number, Epoch epoch) {
     if (epoch) {

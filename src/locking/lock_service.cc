@@ -288,14 +288,21 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
     }
   }
   // A foreign key's reference acts as FOR KEY SHARE, but does not wait for a retry of an update.
-  const auto blocks_reference = [&claim](const LockRequest& holder) {
+  const auto is_explicit_holder = [&claim](const LockRequest& holder) {
     return holder.get_owner() != claim.owner && holder.is_explicit();
   };
   if (const auto key = find_reference(claim, read_set, [&](std::string_view parent_key) {
-        return queues.find_held_key({parent_key, {}}, LockMode::row_share, blocks_reference)
+        return queues.find_held_key({parent_key, {}}, LockMode::row_share, is_explicit_holder)
             .has_value();
       })) {
     return {VerdictKind::locked, std::string(*key)};
+  }
+  const std::optional<LockRequest>& unchanged = claim.unchanged_rows;
+  for (std::size_t index = 0; unchanged && index < unchanged->intervals.size(); ++index) {
+    if (const auto key = queues.find_held_key(unchanged->intervals[index].get_range(),
+                                              unchanged->get_mode(index), is_explicit_holder)) {
+      return {VerdictKind::locked, std::string(*key)};
+    }
   }
   return {};
 }

@@ -9,6 +9,7 @@
 #include "transaction/commit_channel.h"
 #include "transaction/conflict_history.h"
 #include "transaction/hot_key_table.h"
+#include "transaction/move_free_interval.h"
 #include "transaction/statistics.h"
 #include "transaction/workspace/write_memory.h"
 
@@ -26,6 +27,7 @@ struct TransactionServices {
   // See TransactionManager::record_catalog_without_expiry(). No catalog has the initial value.
   std::atomic<SequenceNumber> catalog_version_without_expiry{SequenceNumber{~std::uint64_t{0}}};
   TransactionCounters counters;
+  MoveFreeInterval move_free_interval;
 };
 
 }  // namespace quorate

@@ -28,20 +28,6 @@ bool has_target_row(const Relation& table, std::span<const Value> row) {
               .is_null();
 }
 
-// Empty if no row of `table` can receive another key.
-std::vector<std::string> list_row_prefixes(const Catalog& catalog, const Relation& table) {
-  if (!table.partitioning && table.find_primary_key() == nullptr) {
-    return {};
-  }
-  std::vector<std::string> prefixes;
-  for (const Relation* member : list_partition_tree(catalog, table)) {
-    if (!member->partitioning) {
-      prefixes.push_back(make_storage_prefix(member->get_clustered_index().storage_id));
-    }
-  }
-  return prefixes;
-}
-
 }  // namespace
 
 RowReloader::Result RowReloader::reload_row(StatementContext& context, const Relation& table,
@@ -51,17 +37,16 @@ RowReloader::Result RowReloader::reload_row(StatementContext& context, const Rel
   if (change == ConcurrentChange::none) {
     return Result::unchanged;
   }
-  auto entry = moved_rows_.find(table.oid);
-  if (entry == moved_rows_.end()) {
-    entry = moved_rows_.emplace(table.oid, list_row_prefixes(*context.catalog, table)).first;
+  // No other row can receive another key.
+  if (table.partitioning || table.find_primary_key() != nullptr) {
+    if (moved_rows_.has_moved(transaction, key)) {
+      transaction.require_retry(RetryReason::changed_dependency);
+    }
+    may_have_unlogged_move_ = !MovedRows::are_moves_logged(transaction);
   }
   // The statement may have given the key to another row since.
   if (change == ConcurrentChange::deletion) {
     return Result::deleted;
-  }
-  // All of the log since the view would delay every holder of a hot row.
-  if (entry->second.has_move_in_last_write(transaction, key)) {
-    transaction.request_retry(RetryReason::changed_dependency);
   }
   if (transaction.has_written_key(key)) {
     return Result::overwritten;
@@ -69,11 +54,9 @@ RowReloader::Result RowReloader::reload_row(StatementContext& context, const Rel
   return read_latest_row(context, table, key, row) ? Result::changed : Result::deleted;
 }
 
-void RowReloader::confirm_skipped_row(Transaction& transaction) {
-  for (auto& [oid, moved_rows] : moved_rows_) {
-    if (moved_rows.has_move_since_view(transaction)) {
-      transaction.request_retry(RetryReason::changed_dependency);
-    }
+void RowReloader::confirm_skipped_row(Transaction& transaction) const {
+  if (may_have_unlogged_move_) {
+    transaction.request_retry(RetryReason::changed_dependency);
   }
 }
 

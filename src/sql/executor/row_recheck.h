@@ -2,7 +2,6 @@
 
 // What the operators of a final run do around the lock of a row. See journal/two-runs.md.
 
-#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,8 +17,8 @@ inline constexpr std::size_t max_lock_batch_size = 1024;
 inline constexpr std::size_t max_lock_batch_key_size = std::size_t{256} << 10U;
 
 // Replaces the rows that a scan has read by their latest versions. The scan does not find a row
-// again whose primary key has changed, so both methods then retry the statement, if possible. Not
-// thread-safe.
+// again whose primary key has changed, so reload_row() then retries the statement, or throws
+// ConflictError. Not thread-safe.
 class RowReloader {
  public:
   enum class Result : std::uint8_t {
@@ -33,14 +32,15 @@ class RowReloader {
   // Call after the row `key` has been locked. `row` has the slots of the scan of `table`.
   [[nodiscard]] Result reload_row(StatementContext& context, const Relation& table,
                                   std::string_view key, std::span<Value> row);
-  // Call before a row is left out because it is deleted or has failed its recheck.
-  void confirm_skipped_row(Transaction& transaction);
+  // Call before a row is left out because it is deleted or has failed its recheck. Below cluster
+  // version 6 it may have moved, so this retries the statement if possible.
+  void confirm_skipped_row(Transaction& transaction) const;
   // Call after each execution.
-  void reset() { moved_rows_.clear(); }
+  void reset() { *this = {}; }
 
  private:
-  // By table.
-  std::map<Oid, MovedRows> moved_rows_;
+  MovedRows moved_rows_;
+  bool may_have_unlogged_move_ = false;
 };
 
 // Call after the slots of a locked table have received a later version of their row. Returns

@@ -6,6 +6,26 @@
 namespace quorate::sql {
 namespace {
 
+// Appends the conditions that each row of `node` satisfies. Those of a LATERAL subquery may read
+// the row on its left.
+void append_lateral_conditions(const PlanNode& node, ExpressionList& conditions) {
+  check_stack_space();
+  if (const auto* join = node.find_details<JoinNode>()) {
+    if (join->kind == JoinKind::inner || join->kind == JoinKind::left) {
+      append_lateral_conditions(*node.children[0], conditions);
+    }
+    if (join->kind == JoinKind::inner) {
+      append_lateral_conditions(*node.children[1], conditions);
+      conditions.insert(conditions.end(), join->conditions.begin(), join->conditions.end());
+    }
+  } else if (const auto* filter = node.find_details<FilterNode>()) {
+    append_lateral_conditions(*node.children[0], conditions);
+    conditions.insert(conditions.end(), filter->conditions.begin(), filter->conditions.end());
+  } else if (node.find_details<ProjectNode>() != nullptr) {
+    append_lateral_conditions(*node.children[0], conditions);
+  }
+}
+
 // Collects, from the scans upwards, the expressions that a later version of a row can change.
 class RecheckCollector {
  public:
@@ -64,7 +84,9 @@ class RecheckCollector {
       add_conditions(join.conditions);
     } else if (join.kind == JoinKind::left) {
       visit_node(left);
-      if (add_conditions(join.conditions)) {
+      ExpressionList conditions = join.conditions;
+      append_lateral_conditions(right, conditions);
+      if (add_conditions(conditions)) {
         steps_.back().nullable_slots.assign(right.produced_slots.begin(),
                                             right.produced_slots.end());
         changing_slots_.insert_all(right.produced_slots);

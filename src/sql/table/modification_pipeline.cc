@@ -166,7 +166,7 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
     if (dependencies != nullptr) {
       dependencies->require_lock(key, mode);
     }
-    locks.record_unchanged_row(key, mode);
+    locks.record_unchanged_row(key, MutationKind::remove);
   }
   return false;
 }

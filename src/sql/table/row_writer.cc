@@ -335,10 +335,9 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
 }
 
 void RowWriter::record_move() {
-  if (!std::exchange(has_recorded_move_, true)) {
-    MovedRows::record_move(*context_->transaction,
-                           make_storage_prefix(plan_->table->get_clustered_index().storage_id));
-  }
+  MovedRows::record_move(*context_->transaction,
+                         make_storage_prefix(plan_->table->get_clustered_index().storage_id),
+                         old_row_key_, moved_row_count_++);
 }
 
 void RowWriter::retain_row(std::span<const Value> row) {
@@ -348,10 +347,8 @@ void RowWriter::retain_row(std::span<const Value> row) {
   if (dependencies_ != nullptr) {
     dependencies_->add_unchanged_key(row_key_);
   }
-  if (!context_->transaction->is_direct()) {
-    context_->transaction->get_locks().record_unchanged_row(row_key_,
-                                                            LockMode::share_row_exclusive);
-  }
+  // A direct transaction has no claim, so this ends its direct mode.
+  context_->transaction->get_locks().record_unchanged_row(row_key_, MutationKind::put);
 }
 
 bool RowWriter::is_modified_by_statement(std::span<const Value> row) {

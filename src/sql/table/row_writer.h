@@ -54,7 +54,7 @@ class RowWriter {
   // the columns of WritePlan::list_uninspected_columns().
   void update_row(std::span<const Value> old_row, std::span<const Value> new_row);
   void delete_row(std::span<const Value> old_row);
-  // Call if a row leaves the table for another partition. See MovedRows.
+  // Call after delete_row() if that row leaves the table for another partition. See MovedRows.
   void record_move();
   // Certifies or locks `row` as an update would.
   void retain_row(std::span<const Value> row);
@@ -110,7 +110,7 @@ class RowWriter {
   WriteDependencies* dependencies_;
   KeyChange key_change_ = KeyChange::none;
   bool has_described_table_ = false;
-  bool has_recorded_move_ = false;
+  std::size_t moved_row_count_ = 0;
   std::size_t insert_count_ = 0;
   // See InheritedIndex::find_row().
   std::size_t scanned_row_count_ = 0;

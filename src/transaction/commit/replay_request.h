@@ -33,7 +33,8 @@ struct ReplayRequest {
   WriteSet retained;
   // From CommandEncoder, for ReplayExecutor.
   std::string_view commands;
-  // Such a transaction must lock the rows that it leaves unchanged, which a replay cannot.
+  // Below version 6, such a transaction must lock the rows that it leaves unchanged, which a replay
+  // cannot.
   bool has_been_read_committed = false;
   // From version 6: an encoded BatchRows, or nothing. With one, `retained` has the whole first
   // execution, and `commands` is EncodedBatch::command.

@@ -9,53 +9,13 @@ namespace {
 
 // Each request reads the log since the snapshot. Later ones assume an earlier holder instead.
 constexpr int max_examined_request_count = 32;
-// A request cannot have more without ranges.
-constexpr std::size_t max_unchanged_key_size = std::size_t{256} << 10U;
 
 }  // namespace
-
-void DeferredWriteLocks::add_unchanged_row(std::string_view key, LockMode mode) {
-  KeyInterval keys = KeyInterval::from_keys(key, key);
-  if (!unchanged_rows_.empty() && unchanged_rows_.back().keys == keys &&
-      unchanged_rows_.back().mode >= mode) {
-    return;
-  }
-  unchanged_rows_.push_back(
-      {std::move(keys), mode, transaction_.services.lock_client.reserve_number()});
-  unchanged_key_size_ += key.size();
-  if (unchanged_rows_.size() > max_locked_row_count ||
-      unchanged_key_size_ > max_unchanged_key_size) {
-    merge_unchanged_rows();
-  }
-}
-
-void DeferredWriteLocks::merge_unchanged_rows() {
-  const std::uint64_t first_position = unchanged_rows_.front().position;
-  std::map<LockMode, std::vector<KeyInterval>> intervals_by_mode;
-  for (UnchangedRow& row : std::exchange(unchanged_rows_, {})) {
-    intervals_by_mode[row.mode].push_back(std::move(row.keys));
-  }
-  unchanged_key_size_ = 0;
-  for (auto& [mode, intervals] : intervals_by_mode) {
-    const KeyIntervalSet merged(std::move(intervals), undeclared_widened_size);
-    for (const KeyInterval& keys : merged.get_intervals()) {
-      unchanged_rows_.push_back({keys, mode, first_position});
-      unchanged_key_size_ += keys.begin.size();
-    }
-  }
-}
-
-void DeferredWriteLocks::roll_back_unchanged_rows(std::uint64_t position) {
-  for (; !unchanged_rows_.empty() && unchanged_rows_.back().position > position;
-       unchanged_rows_.pop_back()) {
-    unchanged_key_size_ -= unchanged_rows_.back().keys.begin.size();
-  }
-}
 
 bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows,
                                      bool is_for_commit) {
   is_incomplete_ |= parents_.is_large();
-  if ((is_incomplete_ && unchanged_rows_.empty()) || (has_failed_request_ && !is_for_commit)) {
+  if ((is_incomplete_ && unchanged_rows_.is_empty()) || (has_failed_request_ && !is_for_commit)) {
     return false;
   }
   start.write_count = std::max(start.write_count, progress_.write_position.write_count);
@@ -63,8 +23,10 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
   for (const std::string& key : parents_.get_ordered_keys()) {
     dependencies.require_lock(key, LockMode::row_share);
   }
-  for (const UnchangedRow& row : unchanged_rows_) {
-    dependencies.require_interval_lock(row.keys, row.mode);
+  for (const UnchangedRows::Row& row : unchanged_rows_.get_rows()) {
+    dependencies.require_interval_lock(row.keys, row.kind == MutationKind::put
+                                                     ? LockMode::share_row_exclusive
+                                                     : LockMode::exclusive);
   }
   for (const auto& [key, mode] : changing_rows) {
     dependencies.require_lock(key, mode);
@@ -72,7 +34,7 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
   LockRequest request;
   is_incomplete_ |= !dependencies.make_request(request);
   // Ranges delay the writers of other rows, and a search can be certified instead.
-  if (is_incomplete_ && unchanged_rows_.empty()) {
+  if (is_incomplete_ && unchanged_rows_.is_empty()) {
     return false;
   }
   if (!request.intervals.empty()) {
@@ -89,11 +51,10 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
     previous_progress_[handle->get_number()] = {start, progress_.parent_count};
     held_locks_.add_lock({std::move(handle), std::move(request)});
   }
-  if (!unchanged_rows_.empty()) {
+  if (!unchanged_rows_.is_empty()) {
     // The locks that cover them are permanent.
     previous_progress_.clear();
-    unchanged_rows_.clear();
-    unchanged_key_size_ = 0;
+    unchanged_rows_.erase_rows_after(0);
   }
   progress_ = {transaction_.writes.get_position(), parents_.get_ordered_keys().size()};
   return !is_incomplete_;
@@ -119,7 +80,6 @@ bool DeferredWriteLocks::may_have_earlier_holder(const LockRequest& request) {
 }
 
 bool DeferredWriteLocks::release_undone_locks(std::uint64_t position) {
-  roll_back_unchanged_rows(position);
   const BufferedWrite* last_write = transaction_.writes.get_last_write();
   const std::size_t parent_count = parents_.get_ordered_keys().size();
   progress_.parent_count = std::min(progress_.parent_count, parent_count);

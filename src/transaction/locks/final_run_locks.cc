@@ -43,9 +43,7 @@ void TransactionLocks::reserve_locks_after(std::uint64_t position) {
   if (held_locks_.get_position() > position) {
     get_reserved_locks().reserve_held_locks(position);
   }
-  if (deferred_write_locks_) {
-    deferred_write_locks_->roll_back_unchanged_rows(position);
-  }
+  unchanged_rows_.erase_rows_after(position);
   for (const auto& [key, count] : std::exchange(session_acquisitions_, {})) {
     requester_.get_session().advisory_locks_.at(key).acquisition_count -= count;
   }

@@ -207,7 +207,8 @@ void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration 
 
 // Usually the holder changes the key, and this transaction has lost anyway. So the first wait takes
 // no turn in the queue, which would cost everybody behind it a round trip.
-void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged, bool may_take_turn) {
+void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged, bool may_take_turn,
+                                        std::optional<LockMode> unchanged_row_mode) {
   const WriteBuffer& writes = transaction_.writes;
   was_blocked_ = true;
   write_turn_.reset();
@@ -215,6 +216,13 @@ void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged, bo
   const auto unless_probe = [is_probe](const auto& list_intervals) {
     return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
   };
+  if (unchanged_row_mode && !writes.contains_key(key)) {
+    request_turn(key, *unchanged_row_mode, unless_probe([&] {
+                   return is_staged ? std::vector<KeyInterval>()
+                                    : get_write_cover().get_intervals();
+                 }));
+    return;
+  }
   if (has_unlisted_rows()) {
     const WriteConflicts conflicts = find_commit_conflicts(compute_commit_cover());
     if (!is_probe) {

@@ -40,7 +40,9 @@ class ImplicitLocks {
   // The same, before a cursor over `table` pins the snapshot.
   void observe_cursor(KeyRange table);
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
-  void wait_for_write_lock(std::string_view key, bool is_staged, bool may_take_turn);
+  // `unchanged_row_mode` is UnchangedRows::find_write_mode() of `key`.
+  void wait_for_write_lock(std::string_view key, bool is_staged, bool may_take_turn,
+                           std::optional<LockMode> unchanged_row_mode);
   // The commit waits for FOR UPDATE on these rows.
   [[nodiscard]] ReferencedRows& get_referenced_rows() { return referenced_rows_; }
   // The commit waits for FOR KEY SHARE on these rows, although it does not remove them: one of

@@ -38,6 +38,7 @@ bool ReferenceLocks::submit_request(bool includes_writes) {
     }
   }
   if (includes_writes) {
+    add_unchanged_rows(request);
     add_written_keys(request);
   }
   if (request.intervals.empty()) {
@@ -51,6 +52,22 @@ bool ReferenceLocks::submit_request(bool includes_writes) {
   const std::uint64_t position = handle->get_number();
   locks_.push_back({std::move(handle), std::move(request), position, previous_progress});
   return is_blocked;
+}
+
+void ReferenceLocks::add_unchanged_rows(LockRequest& request) {
+  const std::span<const UnchangedRows::Row> rows = unchanged_rows_.get_rows();
+  const auto first = std::ranges::upper_bound(rows, progress_.unchanged_row_position, {},
+                                              &UnchangedRows::Row::position);
+  for (const UnchangedRows::Row& row : std::span(first, rows.end())) {
+    progress_.unchanged_row_position = row.position;
+    if (row.keys.is_single_key() &&
+        progress_.written_key_size + row.keys.begin.size() <=
+            get_max_written_key_size(transaction_.services.lock_client.get_table_size()) &&
+        !held_locks_.holds_key(row.keys.begin, LockMode::share_row_exclusive)) {
+      progress_.written_key_size += row.keys.begin.size();
+      append_interval(request, row.keys, get_write_lock_mode(row.kind));
+    }
+  }
 }
 
 void ReferenceLocks::add_written_keys(LockRequest& request) {

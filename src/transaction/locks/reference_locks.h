@@ -8,6 +8,7 @@
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/lock_requester.h"
 #include "transaction/locks/referenced_rows.h"
+#include "transaction/locks/unchanged_rows.h"
 
 namespace quorate {
 
@@ -19,14 +20,17 @@ class ReferenceLocks {
  public:
   // The arguments must outlive the object.
   ReferenceLocks(RunningTransaction& transaction, LockRequester& requester,
-                 const HeldLocks& held_locks, ReferencedRows& parents)
+                 const HeldLocks& held_locks, ReferencedRows& parents,
+                 const UnchangedRows& unchanged_rows)
       : transaction_(transaction),
         requester_(requester),
         held_locks_(held_locks),
-        parents_(parents) {}
+        parents_(parents),
+        unchanged_rows_(unchanged_rows) {}
 
-  // Requests the new parents, and with `includes_writes` the newly written keys. Does not wait.
-  // With `includes_writes`, returns whether this node knows that the request will have to wait.
+  // Requests the new parents, and with `includes_writes` the newly written or unchanged keys. Does
+  // not wait. With `includes_writes`, returns whether this node knows that the request will have to
+  // wait.
   bool submit_request(bool includes_writes);
   // Whether this node knows that a request waits or has been lost.
   [[nodiscard]] bool is_waiting() const;
@@ -51,6 +55,7 @@ class ReferenceLocks {
   struct Progress {
     std::size_t parent_count = 0;
     WritePosition write_position;
+    std::uint64_t unchanged_row_position = 0;
     std::size_t written_key_size = 0;
   };
   struct Lock {
@@ -61,12 +66,14 @@ class ReferenceLocks {
     Progress previous_progress;
   };
 
+  void add_unchanged_rows(LockRequest& request);
   void add_written_keys(LockRequest& request);
 
   RunningTransaction& transaction_;
   LockRequester& requester_;
   const HeldLocks& held_locks_;
   ReferencedRows& parents_;
+  const UnchangedRows& unchanged_rows_;
   std::vector<Lock> locks_;
   Progress progress_;
 };

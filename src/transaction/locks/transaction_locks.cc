@@ -405,24 +405,30 @@ WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation vali
 DeferredWriteLocks& TransactionLocks::get_deferred_write_locks() {
   if (!deferred_write_locks_) {
     deferred_write_locks_ = std::make_unique<DeferredWriteLocks>(
-        transaction_, requester_, implicit_locks_.get_referenced_rows());
+        transaction_, requester_, implicit_locks_.get_referenced_rows(), unchanged_rows_);
   }
   return *deferred_write_locks_;
 }
 
-void TransactionLocks::record_unchanged_row(std::string_view key, LockMode mode) {
-  if (transaction_.has_been_read_committed && find_write_dependencies() == nullptr &&
-      !is_uncommitted_key(key)) {
-    // The sequencer compares only a replay's writes and references with the locks.
-    if (transaction_.is_replay) {
-      throw std::runtime_error("a replay cannot wait for the holder of an unchanged row");
-    }
-    get_deferred_write_locks().add_unchanged_row(key, mode);
+bool TransactionLocks::can_claim_unchanged_rows() const {
+  return transaction_.services.channel->get_cluster_version() >= ClusterVersion::v6;
+}
+
+void TransactionLocks::record_unchanged_row(std::string_view key, MutationKind kind) {
+  const bool can_claim = can_claim_unchanged_rows();
+  if (!(can_claim || transaction_.has_been_read_committed) ||
+      find_write_dependencies() != nullptr || is_uncommitted_key(key)) {
+    return;
   }
+  if (transaction_.is_replay && !can_claim) {
+    throw std::runtime_error("a replay cannot wait for the holder of an unchanged row");
+  }
+  unchanged_rows_.add_row(key, kind, transaction_.services.lock_client.reserve_number());
 }
 
 void TransactionLocks::lock_unchanged_rows(bool is_for_commit) {
-  if (deferred_write_locks_ && deferred_write_locks_->has_unchanged_rows()) [[unlikely]] {
+  if (!unchanged_rows_.is_empty() && transaction_.has_been_read_committed &&
+      !(is_for_commit && can_claim_unchanged_rows())) [[unlikely]] {
     // The commit could otherwise wait for a written key while it holds these rows.
     lock_unlocked_writes(is_for_commit);
   }
@@ -489,6 +495,7 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   std::erase_if(writer_exclusions_, is_later);
   std::erase_if(table_announcements_, is_later);
   transfers_.erase_updates_after(position);
+  unchanged_rows_.erase_rows_after(position);
   if (deferred_write_locks_ && deferred_write_locks_->release_undone_locks(position)) {
     requester_.get_session().has_unconfirmed_release_ = true;
   }
@@ -846,13 +853,18 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
 bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   std::optional<StagedKeys> staged_keys = implicit_locks_.make_staged_keys(is_staged);
   std::vector<std::string> referenced_rows = implicit_locks_.list_referenced_rows();
+  std::optional<LockRequest> unchanged_rows;
+  if (!unchanged_rows_.is_empty() && !transaction_.writes.is_empty()) [[unlikely]] {
+    unchanged_rows_.add_to_claim(unchanged_rows);
+  }
   if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys &&
-      referenced_rows.empty() && reference_locks_.get_position() == 0) {
+      !unchanged_rows && referenced_rows.empty() && reference_locks_.get_position() == 0) {
     return false;
   }
   LockClaim claim{.owner = requester_.get_owner(),
                   .staged_keys = std::move(staged_keys),
-                  .referenced_rows = std::move(referenced_rows)};
+                  .referenced_rows = std::move(referenced_rows),
+                  .unchanged_rows = std::move(unchanged_rows)};
   visit_required_locks([&claim](LockHandle& handle) {
     claim.require_grant(handle.get_number(), handle.get_ticket().get_grant_epoch());
     handle.stop_reporting_loss();

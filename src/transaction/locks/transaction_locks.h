@@ -123,14 +123,16 @@ class TransactionLocks {
   }
   void end_row_change() { changing_rows_.pop_back(); }
   // Call if there are no WriteDependencies and a write leaves the existing row `key` unchanged.
-  void record_unchanged_row(std::string_view key, LockMode mode);
+  void record_unchanged_row(std::string_view key, MutationKind kind);
+  [[nodiscard]] const UnchangedRows& get_unchanged_rows() const { return unchanged_rows_; }
   // Call before the statement fails or skips a row because `key` exists. If another block has
   // removed the key, a final run waits for it and returns true: the caller must then look again.
   [[nodiscard]] bool wait_for_key_removal(std::string_view key);
   // Call after a speculative run's barrier. Whether the final run would wait for one of those keys.
   [[nodiscard]] bool is_conflicting_key_removed();
-  // Call before another lock, a change of lock_timeout or a commit with writes. Requests the locks
-  // of record_unchanged_row().
+  // Call before another lock, a change of lock_timeout or a commit with writes. After READ
+  // COMMITTED, requests the locks of record_unchanged_row(), unless the commit's claim can name
+  // those rows.
   void lock_unchanged_rows(bool is_for_commit = false);
   // At READ COMMITTED, call after a speculative run, also if it has failed. Locks its
   // WriteDependencies with one request. If that has to wait, and the wait might belong under a
@@ -172,7 +174,8 @@ class TransactionLocks {
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
     return std::max({held_locks_.get_position(), reference_locks_.get_position(),
-                     pending_inserts_.get_position(), table_key_position_,
+                     pending_inserts_.get_position(), unchanged_rows_.get_position(),
+                     table_key_position_,
                      deferred_write_locks_ ? deferred_write_locks_->get_position() : 0});
   }
   void release_locks_after(std::uint64_t position);
@@ -228,10 +231,10 @@ class TransactionLocks {
   void wait_for_statement_barrier();
   // Whether an early grant has certified all that the speculative run has read.
   [[nodiscard]] bool are_reads_certified();
-  // Whether DeferredWriteLocks holds a lock, or has a row of record_unchanged_row().
+  // Whether DeferredWriteLocks holds a lock, or may have to lock a row of record_unchanged_row().
   [[nodiscard]] bool has_deferred_locks() const {
-    return deferred_write_locks_ && (!deferred_write_locks_->get_locks().empty() ||
-                                     deferred_write_locks_->has_unchanged_rows());
+    return (deferred_write_locks_ && !deferred_write_locks_->get_locks().empty()) ||
+           (transaction_.has_been_read_committed && !unchanged_rows_.is_empty());
   }
   [[nodiscard]] std::size_t get_request_count() const {
     return held_locks_.get_locks().size() +
@@ -325,6 +328,7 @@ class TransactionLocks {
   [[nodiscard]] bool recall_cached_locks(const LockRequest& request);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   [[nodiscard]] bool may_reuse_locks() const;
+  [[nodiscard]] bool can_claim_unchanged_rows() const;
   void roll_back_locks(std::uint64_t position);
   // See DeferredWriteLocks::lock_writes().
   bool lock_unlocked_writes(bool is_for_commit);
@@ -342,8 +346,9 @@ class TransactionLocks {
   // Null until a statement reserves a lock.
   std::unique_ptr<ReservedLocks> reserved_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;
+  UnchangedRows unchanged_rows_;
   ReferenceLocks reference_locks_{transaction_, requester_, held_locks_,
-                                  implicit_locks_.get_referenced_rows()};
+                                  implicit_locks_.get_referenced_rows(), unchanged_rows_};
   std::unique_ptr<DeferredWriteLocks> deferred_write_locks_;
   ChangingRows changing_rows_;
   std::map<std::string, TableKeyLock> writer_exclusions_;

@@ -226,8 +226,19 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
       return false;
     }
     ++services_.counters.replay_count;
-    if (try_finish_replay(service, replay.forwarded.id, request, transaction.make_write_set(),
-                          *result, [&](std::string_view key, LockMode mode) {
+    std::string extended_claim;
+    if (const UnchangedRows& rows = transaction.get_locks().get_unchanged_rows();
+        !rows.is_empty()) {
+      std::string_view encoded_claim = request.lock_claim;
+      LockClaim claim = detach_lock_claim(encoded_claim);
+      rows.add_to_claim(claim.unchanged_rows);
+      attach_lock_claim(extended_claim, claim);
+      selection = ReplayRequest(request);
+      selection->lock_claim = extended_claim;
+    }
+    if (try_finish_replay(service, replay.forwarded.id, selection ? *selection : request,
+                          transaction.make_write_set(), *result,
+                          [&](std::string_view key, LockMode mode) {
                             if (can_park(replay)) {
                               replay.locked_write.emplace(key, mode);
                             }

@@ -59,6 +59,12 @@ CASES = {
     "shifted_keys": (f"{DELETE_PARCEL}; UPDATE parcels SET id = id - 1", UPDATE_SECOND),
     "swapped_keys": (SWAP_KEYS, UPDATE_SECOND),
     "replaced_row": (f"{DELETE_PARCEL}; {INSERT_PARCEL}", UPDATE_LIGHT),
+    "lateral_partner": (
+        CHANGE_DEPOT,
+        """SELECT p.id, p.depot, d.id = p.depot IS NOT FALSE FROM parcels p
+           LEFT JOIN LATERAL (SELECT id FROM depots WHERE id = p.depot) d ON true
+           ORDER BY 1 FOR UPDATE OF p""",
+    ),
     "later_row": ("UPDATE parcels SET n = 7 WHERE id > 1", UPDATE_LIGHT),
     "new_row": (f"{ADD_FOUR}; {INSERT_PARCEL}", UPDATE_LIGHT),
     "index_condition": (CHANGE_DEPOT, "DELETE FROM parcels WHERE depot = 1 RETURNING id"),
@@ -280,3 +286,30 @@ def test_row_with_changed_key_is_found_after_irreversible_effect(sessions, chang
     holder.execute("COMMIT")
     assert call.result().sqlstate == SUCCESS
     assert caller.execute("TABLE parcels").fetchall() == []
+
+
+@pytest.mark.parametrize(
+    ("moved_id", "expected_sqlstate"), [(1, "40001"), (3, SUCCESS)], ids=["own_row", "other_row"]
+)
+def test_changed_key_is_not_missed_after_irreversible_effect(sessions, moved_id, expected_sqlstate):
+    sessions.create_schema(SCHEMA)
+    holder = sessions.begin_block(
+        0, f"UPDATE parcels SET id = 9 WHERE id = {moved_id}; DELETE FROM parcels WHERE id = 2"
+    )
+    block = "DO 'BEGIN PERFORM pg_advisory_unlock_all(); DELETE FROM parcels WHERE id < 3; END'"
+    call = sessions.start_blocked_statement(sessions.begin_block(1), block, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == expected_sqlstate
+
+
+def test_moved_row_is_found_after_its_old_key_has_changed_twice(sessions):
+    sessions.create_schema(SCHEMA)
+    first = sessions.begin_block(0, ADD_FOUR)
+    caller = sessions.begin_block(1, "SET quorate.force_retry = final_run")
+    call = sessions.start_blocked_statement(caller, "UPDATE parcels SET n = 0", first)
+    writer = sessions.open_connection(0)
+    writer.execute("UPDATE parcels SET id = 9 WHERE id = 2; UPDATE parcels SET id = 2 WHERE id = 3")
+    writer.execute("UPDATE parcels SET n = 7 WHERE id = 2; INSERT INTO parcels VALUES (3, 4, 0)")
+    first.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert caller.execute("SELECT DISTINCT n FROM parcels").fetchall() == [(0,)]

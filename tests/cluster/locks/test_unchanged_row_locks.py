@@ -1,4 +1,4 @@
-"""At READ COMMITTED, a write that leaves its row unchanged waits for the row's holder."""
+"""A write that leaves its row unchanged waits for the row's holder."""
 
 import pytest
 from cluster import wait_until
@@ -32,11 +32,10 @@ def test_implicit_transaction_waits_for_holder(sessions, write, form):
     assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(1,), (2,)]
 
 
-@pytest.mark.known_bug("above READ COMMITTED, a row that a write leaves unchanged takes no lock")
 @pytest.mark.parametrize(
     "level",
     ["serializable", "repeatable read", "read committed"],
-    ids=["serializable", "repeatable_read", "control"],
+    ids=["serializable", "repeatable_read", "read_committed"],
 )
 @pytest.mark.parametrize("write", WRITES)
 def test_write_waits_for_holder_at_every_level(sessions, write, level):
@@ -46,6 +45,37 @@ def test_write_waits_for_holder_at_every_level(sessions, write, level):
         1, f"SET default_transaction_isolation = '{level}'; SET lock_timeout = '50ms'"
     )
     assert try_execute(caller, f"{WRITES[write]}; {ISSUE_INVOICE}").sqlstate == "55P03"
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_serializable_transaction_follows_holder(sessions, write):
+    sessions.create_schema(SCHEMA)
+    holder = sessions.begin_block(0, f"SELECT FROM series FOR NO KEY UPDATE; {ISSUE_INVOICE}")
+    statements = f"{WRITES[write]}; {ISSUE_INVOICE}"
+    call = sessions.start_blocked_statement(sessions.open_connection(1), statements, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    ("write", "expected_sqlstate"), [("upsert", SUCCESS), ("update", SUCCESS), ("delete", "55P03")]
+)
+def test_only_skipped_deletion_waits_for_key_share(sessions, write, expected_sqlstate):
+    sessions.create_schema(SCHEMA)
+    sessions.begin_block(0, "SELECT FROM series FOR KEY SHARE")
+    caller = sessions.open_connection(1, "SET lock_timeout = '50ms'")
+    assert try_execute(caller, f"{WRITES[write]}; {ISSUE_INVOICE}").sqlstate == expected_sqlstate
+
+
+def test_serializable_block_waits_for_row_before_later_lock(sessions):
+    sessions.create_schema(SCHEMA)
+    lock = "SELECT pg_advisory_xact_lock(1)"
+    holder = sessions.begin_block(0, "SELECT FROM series FOR UPDATE")
+    statements = f"BEGIN; {WRITES['upsert']}; {lock}; INSERT INTO invoices VALUES (1); COMMIT"
+    call = sessions.start_blocked_statement(sessions.open_connection(1), statements, holder)
+    assert try_execute(holder, f"{lock}; COMMIT").sqlstate == SUCCESS
+    assert call.result().sqlstate == SUCCESS
 
 
 @pytest.mark.parametrize("write", WRITES)
