@@ -92,6 +92,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Grants before they are stable](early-grants.md)
 - [Passing a row on before its commit is stable](lock-transfers.md)
 - [Inserts that do not wait for their locks](pending-inserts.md)
+- [Requesting a pipeline's locks together](pipeline-locks.md)
 - [Locks that outlive their epoch](inherited-lock-table.md)
 - [Write locks at READ COMMITTED](write-locks.md)
 - [A READ COMMITTED statement runs at most twice](two-runs.md)

@@ -258,6 +258,22 @@ void ProtocolChannel::preview_binds(absl::FunctionRef<bool(const sql::BindReques
   }
 }
 
+void ProtocolChannel::preview_executions(absl::FunctionRef<bool(const sql::BindRequest&)> visit) {
+  std::string_view bytes = reader_.get_buffered_bytes();
+  while (const std::optional<Message> bind = take_message(bytes)) {
+    std::optional<Message> execute = take_message(bytes);
+    if (execute && execute->type == 'D') {
+      execute = take_message(bytes);
+    }
+    // Both begin with the name of their portal.
+    if (bind->type != 'B' || !execute || execute->type != 'E' ||
+        !execute->body.starts_with(bind->body.substr(0, bind->body.find('\0') + 1)) ||
+        !visit(BindMessage(bind->body).get_request())) {
+      return;
+    }
+  }
+}
+
 void ProtocolChannel::flush_output() {
   if (!output_.empty()) {
     stream_.write_all(output_);

@@ -52,6 +52,7 @@ class ProtocolChannel final : public sql::ClientChannel {
   }
   [[nodiscard]] bool has_copy_input() override { return reader_.has_input(); }
   void preview_binds(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;
+  void preview_executions(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;
   [[nodiscard]] std::uint64_t get_receive_count() const override {
     return reader_.get_receive_count();
   }

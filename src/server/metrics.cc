@@ -221,6 +221,8 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.lock_transfer_count);
   metrics.add_value("quorate_pending_inserts_total", "Inserts that did not wait for their locks",
                     report.transactions.pending_insert_count);
+  metrics.add_value("quorate_pipelined_locks_total", "Writes whose locks were requested together",
+                    report.transactions.pipelined_lock_count);
   metrics.add_value("quorate_forwarded_transactions_total", "Transactions sent to the sequencer",
                     report.transactions.forwarded_count);
   metrics.add_value("quorate_replays_total", "Replays that this node ran as the sequencer",

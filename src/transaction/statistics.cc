@@ -27,6 +27,7 @@ TransactionStatistics TransactionCounters::get_statistics() const {
                                    .early_grant_count = early_grant_count,
                                    .lock_transfer_count = lock_transfer_count,
                                    .pending_insert_count = pending_insert_count,
+                                   .pipelined_lock_count = pipelined_lock_count,
                                    .commit_wait_sum = Duration(commit_wait_microseconds)};
   for (std::size_t index = 0; index < commit_wait_bucket_count; ++index) {
     statistics.commit_wait_counts[index] = commit_wait_counts[index];

@@ -34,6 +34,7 @@ struct TransactionStatistics {
   std::uint64_t early_grant_count = 0;
   std::uint64_t lock_transfer_count = 0;
   std::uint64_t pending_insert_count = 0;
+  std::uint64_t pipelined_lock_count = 0;
   // From submission to outcome, for committed transactions. Not cumulative.
   std::array<std::uint64_t, commit_wait_bucket_count> commit_wait_counts{};
   Duration commit_wait_sum{0};
@@ -66,6 +67,7 @@ struct alignas(64) TransactionCounters {
   std::atomic<std::uint64_t> early_grant_count = 0;
   std::atomic<std::uint64_t> lock_transfer_count = 0;
   std::atomic<std::uint64_t> pending_insert_count = 0;
+  std::atomic<std::uint64_t> pipelined_lock_count = 0;
 };
 
 }  // namespace quorate

@@ -81,6 +81,10 @@ class ClientChannel {
   // returns false or a statement is parsed. No message is passed twice. Throws SqlError for a
   // malformed one.
   virtual void preview_binds(absl::FunctionRef<bool(const BindRequest&)> visit) = 0;
+  // Passes the Bind messages that directly follow the current message to `visit`, as long as each
+  // is followed by its Execute, and until `visit` returns false. Throws SqlError for a malformed
+  // one.
+  virtual void preview_executions(absl::FunctionRef<bool(const BindRequest&)> visit) = 0;
   // Statements that run with one value, other than zero, had all arrived when the first one began.
   [[nodiscard]] virtual std::uint64_t get_receive_count() const { return 0; }
   // Whether later statements may still join the implicit transaction of the running one.

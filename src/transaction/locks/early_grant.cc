@@ -32,7 +32,7 @@ bool EarlyGrant::covers_reads(std::string_view other_read_set) const {
   Decoder reads(other_read_set);
   const ReadSetHeader certified_header = decode_read_set_header(certified_reads);
   const ReadSetHeader header = decode_read_set_header(reads);
-  bool is_covered = header.snapshot_sequence_number == certified_header.snapshot_sequence_number &&
+  bool is_covered = header.snapshot_sequence_number >= certified_header.snapshot_sequence_number &&
                     header.earliest_expiry >= certified_header.earliest_expiry;
   while (is_covered && !reads.is_at_end()) {
     is_covered = is_read_covered(certified_reads, decode_read(reads));

@@ -34,6 +34,7 @@ void TransactionLocks::record_expected_keys() {
 
 void TransactionLocks::reserve_locks_after(std::uint64_t position) {
   ++retry_count_;
+  pipeline_locks_.release_locks();
   pending_inserts_.release_locks_after(position);
   // A transferred lock is the run's last one, and need not be granted yet.
   if (const std::uint64_t number = transfers_.get_last_request_number(); number > position) {

@@ -63,6 +63,7 @@ void TransactionLocks::throw_if_lock_lost() {
 }
 
 std::unique_ptr<LockHandle> TransactionLocks::request_lock(LockAcquisition acquisition) {
+  pipeline_locks_.release_locks();
   std::string read_set = acquisition.read_set;
   const std::string transfer_key = acquisition.transfer_key;
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
@@ -76,13 +77,17 @@ std::unique_ptr<LockHandle> TransactionLocks::request_lock(LockAcquisition acqui
     state = requester_.wait_for_decision(*handle);
   }
   throw_if_lock_failed(state);
-  if (handle->get_ticket().is_early) {
+  record_decision(*handle, std::move(read_set));
+  return state == LockState::granted ? std::move(handle) : nullptr;
+}
+
+void TransactionLocks::record_decision(const LockHandle& handle, std::string read_set) {
+  if (handle.get_ticket().is_early) {
     ++transaction_.services.counters.early_grant_count;
-    early_grant_ = {handle->get_number(), std::move(read_set)};
+    early_grant_ = {handle.get_number(), std::move(read_set)};
   } else {
     has_statement_barrier_ = true;
   }
-  return state == LockState::granted ? std::move(handle) : nullptr;
 }
 
 bool TransactionLocks::are_reads_certified() {
@@ -142,6 +147,7 @@ bool TransactionLocks::must_prepare_wait() const {
 }
 
 void TransactionLocks::prepare_wait() {
+  pipeline_locks_.release_locks();
   if (has_speculative_writes()) {
     // The wait must follow the locks of those writes.
     transaction_.request_retry(RetryReason::abandoned_speculation);
@@ -312,7 +318,8 @@ bool TransactionLocks::has_inserted_key(std::string_view key) const {
 
 bool TransactionLocks::try_submit_insert(const WriteDependencies::Statement& statement,
                                          const LockAcquisition& acquisition) {
-  if (!is_generated_insert || acquisition.read_set.empty() || statement.last_write == nullptr) {
+  if (!is_generated_insert || pipeline_locks_.has_statement_lock() ||
+      acquisition.read_set.empty() || statement.last_write == nullptr) {
     return false;
   }
   if (!acquisition.request.intervals.empty() &&
@@ -386,6 +393,11 @@ WriteLockResult TransactionLocks::lock_statement_writes(StatementValidation vali
         expected_keys_ = std::make_unique<LockRequest>(request);
         transaction_.request_retry(RetryReason::abandoned_speculation);
       }
+    } else if (PipelineLocks::Lock lock = pipeline_locks_.take_lock(acquisition); lock.handle) {
+      handle = std::move(lock.handle);
+      throw_if_lock_lost();
+      record_decision(*handle, std::move(lock.acquisition.read_set));
+      record_grant(*handle, /*expects_changes=*/true);
     }
     held_locks_.add_lock(
         {handle ? std::move(handle) : acquire_lock(acquisition), std::move(request)});
@@ -494,6 +506,7 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   const auto is_later = [&](const auto& entry) { return entry.second.position > position; };
   std::erase_if(writer_exclusions_, is_later);
   std::erase_if(table_announcements_, is_later);
+  pipeline_locks_.release_locks();
   transfers_.erase_updates_after(position);
   unchanged_rows_.erase_rows_after(position);
   if (deferred_write_locks_ && deferred_write_locks_->release_undone_locks(position)) {

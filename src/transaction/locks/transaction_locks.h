@@ -19,6 +19,7 @@
 #include "transaction/locks/implicit_locks.h"
 #include "transaction/locks/lock_transfers.h"
 #include "transaction/locks/pending_inserts.h"
+#include "transaction/locks/pipeline_locks.h"
 #include "transaction/locks/reference_locks.h"
 #include "transaction/locks/reserved_locks.h"
 #include "transaction/locks/write_dependencies.h"
@@ -203,6 +204,7 @@ class TransactionLocks {
   [[nodiscard]] LockTransfers& get_transfers() { return transfers_; }
   // Set while an UPDATE runs whose reply is only its row count, and which reads one row.
   const RerunFactory* point_update = nullptr;
+  [[nodiscard]] PipelineLocks& get_pipeline_locks() { return pipeline_locks_; }
   [[nodiscard]] PendingInserts& get_pending_inserts() { return pending_inserts_; }
   // Set while an INSERT runs that may become pending: it reads only its keys and parents, and no
   // client has chosen a unique key of its rows so far.
@@ -289,6 +291,8 @@ class TransactionLocks {
   // Returns null if the request would have to wait for another transaction.
   [[nodiscard]] std::unique_ptr<LockHandle> request_free_lock(const LockRequest& request,
                                                               const std::string& read_set = {});
+  // `read_set` is that of the request.
+  void record_decision(const LockHandle& handle, std::string read_set);
   void record_grant(const LockHandle& handle, bool expects_changes);
   // Takes an explicit lock or the locks of writes from reserved_locks_, or else from the sequencer,
   // and adds them to held_locks_. Returns false if they are unavailable.
@@ -343,6 +347,7 @@ class TransactionLocks {
   HeldLocks held_locks_;
   LockTransfers transfers_{transaction_, requester_, held_locks_};
   PendingInserts pending_inserts_{transaction_, requester_, held_locks_};
+  PipelineLocks pipeline_locks_{transaction_, requester_, held_locks_};
   // Null until a statement reserves a lock.
   std::unique_ptr<ReservedLocks> reserved_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;

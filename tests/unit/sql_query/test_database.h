@@ -82,6 +82,7 @@ class TestClient : private ClientChannel {
   }
 
   void preview_binds(absl::FunctionRef<bool(const BindRequest&)> /*visit*/) override {}
+  void preview_executions(absl::FunctionRef<bool(const BindRequest&)> /*visit*/) override {}
   [[nodiscard]] bool may_continue_pipeline() const override { return false; }
   void send_parameter_description(std::span<const Type> parameter_types) override {
     result_.parameter_types.assign(parameter_types.begin(), parameter_types.end());

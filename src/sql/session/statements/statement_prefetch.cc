@@ -64,6 +64,44 @@ std::vector<PredictedRead> predict_session_reads(SessionState& session) {
 
 }  // namespace
 
+std::vector<std::vector<std::string>> predict_pipeline_keys(SessionState& session,
+                                                            const Portal& portal) {
+  // Other sessions cannot take these rows before their statements have run.
+  constexpr std::size_t max_statement_count = 256;
+  std::vector<std::vector<std::string>> predictions;
+  const auto add_prediction = [&predictions](std::vector<PredictedRead>& reads) {
+    std::vector<std::string>& keys = predictions.emplace_back();
+    for (PredictedRead& read : reads) {
+      keys.push_back(std::move(read.key));
+    }
+  };
+  EvaluationContext context;
+  const EvaluationScope scope(context);
+  const Oid role_oid = session.environment.get_settings().get_current_role_oid();
+  try {
+    session.channel.preview_executions([&](const BindRequest& request) {
+      const auto* prepared = session.prepared_statements.find_statement(request.statement_name);
+      if (prepared == nullptr || prepared->statement != portal.statement) {
+        return false;
+      }
+      if (std::vector<PredictedRead> reads; predictions.empty()) {
+        predict_reads(
+            *portal.statement->plan, role_oid,
+            [&](std::size_t index) { return portal.parameters[index]; }, reads);
+        add_prediction(reads);
+      }
+      std::vector<PredictedRead> reads;
+      predict_bind_reads(*portal.statement, request, role_oid, context, reads);
+      add_prediction(reads);
+      return predictions.size() < max_statement_count;
+    });
+  } catch (const SqlError&) {
+    // The invalid message gets its error in its turn.
+    return predictions;
+  }
+  return predictions;
+}
+
 void prefetch_statement_reads(SessionState& session, absl::FunctionRef<void()> wait) {
   session.environment.get_engine().transaction_manager.prefetch_reads(
       predict_session_reads(session), session.monitor, wait);

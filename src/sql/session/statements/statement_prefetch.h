@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "sql/session/session_state.h"
 
 namespace quorate::sql {
@@ -8,5 +11,9 @@ namespace quorate::sql {
 // running statement, and with those of the Bind messages that have arrived after it. Each statement
 // is examined once. See journal/read-prefetch.md.
 void prefetch_statement_reads(SessionState& session, absl::FunctionRef<void()> wait);
+
+// The KeyPredictor of a point write. The result is empty unless the same statement follows it.
+[[nodiscard]] std::vector<std::vector<std::string>> predict_pipeline_keys(SessionState& session,
+                                                                          const Portal& portal);
 
 }  // namespace quorate::sql

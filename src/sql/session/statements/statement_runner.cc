@@ -21,6 +21,7 @@
 #include "sql/session/routines/procedure_commands.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/statements/point_writes.h"
+#include "sql/session/statements/statement_prefetch.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/scoped_assignment.h"
 
@@ -241,6 +242,11 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
     const ScopedAssignment generated_insert(
         locks.is_generated_insert, kind == PointWriteKind::insertion && context.is_in_block &&
                                        session.savepoints.find_innermost() == nullptr);
+    const auto predict_keys = [&] { return predict_pipeline_keys(session, portal); };
+    const KeyPredictor key_predictor = predict_keys;
+    locks.get_pipeline_locks().begin_statement(
+        kind != PointWriteKind::none && context.is_in_block ? &key_predictor : nullptr);
+    const absl::Cleanup end_statement = [&] { locks.get_pipeline_locks().end_statement(); };
     session.replay_log.record_query(portal, max_row_count, [&] {
       if (!portal.execution) {
         portal.execution.emplace(portal.statement->plan, portal.parameters, context);
