@@ -42,6 +42,9 @@ Further rules:
 - **A notice follows its batch.** A handover keeps every batch that has been sent, so it loses no early grant. Answering before the flush would
   save the rest of the batch interval, and lose those grants.
 
+A final run asks for early grants too. A loop beyond its first run's keys takes a request for each write: 0.5 ms each on one node, at 1,000 to 12,000 iterations alike,
+against 7 µs in a speculative run. Its request needs no reads, because it has had its barrier and rechecks only the locked row. Outside the sequencer's site the round trip stays, since each write holds its lock when it returns.
+
 ## Measurements
 
 `compare_blocks.py`: five nodes on the emulated network, the `test` build, a machine with a load average of 55 to 100 on 32 processors.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "certification/write_set.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate {
@@ -138,7 +139,12 @@ void TransactionLocks::acquire_write_locks(LockRequest request) {
     reserve_expected_keys();
   }
   write_dependencies_->add_table_keys(request);
-  std::ignore = acquire_keys({std::move(request)});
+  LockAcquisition acquisition{std::move(request)};
+  // A final run depends only on the requested keys, which the sequencer certifies itself.
+  if (transaction_.services.channel->get_cluster_version() >= ClusterVersion::v6) {
+    acquisition.read_set = begin_read_set({transaction_.snapshot->get_sequence_number()});
+  }
+  std::ignore = acquire_keys(std::move(acquisition));
 }
 
 bool TransactionLocks::needs_row_lock(std::string_view key, LockMode mode) const {

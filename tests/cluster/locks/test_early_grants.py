@@ -24,6 +24,7 @@ SCHEMA = """
     INSERT INTO docks SELECT id, id FROM generate_series(1, 20) id"""
 EARLY_COUNT = "quorate_early_grants_total"
 INCREMENT = "UPDATE docks SET n = n + 1 WHERE id = 1"
+FORCE_FINAL_RUN = "SET LOCAL quorate.force_retry = final_run"
 # By statement: whether its grant is early.
 STATEMENTS = {
     INCREMENT: True,
@@ -32,6 +33,9 @@ STATEMENTS = {
     "SELECT n FROM docks WHERE id = 1 FOR UPDATE": True,
     "SELECT n FROM docks WHERE id = 1 FOR SHARE NOWAIT": True,
     "SELECT increment()": True,
+    f"{FORCE_FINAL_RUN}; {INCREMENT}": True,
+    f"{FORCE_FINAL_RUN}; INSERT INTO loads VALUES (1, 1)": True,
+    f"{FORCE_FINAL_RUN}; DELETE FROM docks WHERE id = 1": False,
     "DELETE FROM docks WHERE id = 1": False,
     "UPDATE docks SET code = -1 WHERE id = 1": False,
     "INSERT INTO docks VALUES (1), (-1) ON CONFLICT DO NOTHING": False,
@@ -71,6 +75,12 @@ HOLDERS = {
     "unchanged_row": (
         f"{BEGIN}; SELECT FROM docks WHERE id = {{0}} FOR SHARE; INSERT INTO notes VALUES ({{0}});"
         " COMMIT",
+        "UPDATE docks SET n = 1 WHERE id = {0}",
+        "SELECT count(*) FROM notes WHERE dock_id = {0}",
+    ),
+    "unchanged_row_without_lock": (
+        "INSERT INTO docks VALUES ({0}) ON CONFLICT (id) DO UPDATE SET n = 1 WHERE false;"
+        " INSERT INTO notes VALUES ({0})",
         "UPDATE docks SET n = 1 WHERE id = {0}",
         "SELECT count(*) FROM notes WHERE dock_id = {0}",
     ),
