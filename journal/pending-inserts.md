@@ -35,6 +35,16 @@ the lock table shows a waiter. A pending request passes waiters, and is submitte
 | `NOWAIT` ends the cached locks | The blocks in flight would get 40001 from an `ALTER` that follows. It recalls them and asks again instead |
 | Keep the lock until it is recalled | Every commit would search a table that is never empty, and an idle node would delay schema changes. It lasts 10 s |
 
+## What went wrong
+
+Independent testing (a model) found three faults in the first build.
+
+- A later insert was granted while an earlier one waited, so blocks that used parents in one order got 40P01, four times in 20 s. Each request now names its predecessor, and
+  the sequencer refuses it unless that is granted. The block asks again, in order, when it next needs the locks.
+- The absence of a locked key did not always prove a violation. A referenced unique key can pass to another row, and a deferred check can still find its parent. Both kinds now wait.
+- A parent that was deleted and inserted again failed the certification. A rejected commit now waits for its grants, and is submitted again from a later snapshot.
+  For the same reason, a snapshot that precedes the grant gives no error between statements.
+
 ## Checks
 
 `tests/model/pending_inserts.pml` has 277,054 states, and fails without each of five rules. It does not cover cached locks, on which no commit depends.

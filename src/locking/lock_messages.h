@@ -37,12 +37,16 @@ struct LockAcquisition {
   std::string read_set;
   // From cluster version 6: it waits only for holders.
   bool passes_waiters = false;
+  // From that version too. Unless it is zero, the request is `unavailable` unless the same client's
+  // request with this number is granted.
+  std::uint64_t preceding_number = 0;
   // Not encoded. Unless it is empty, the request accepts a TransferOffer of this row.
   std::string transfer_key;
 
   void serialize(auto& archive) {
     archive(request, policy, group_size, max_group_count, snapshot);
-    serialize_trailing_tagged_fields(archive, tag_field<1>(read_set), tag_field<2>(passes_waiters));
+    serialize_trailing_tagged_fields(archive, tag_field<1>(read_set), tag_field<2>(passes_waiters),
+                                     tag_field<3>(preceding_number));
   }
 };
 

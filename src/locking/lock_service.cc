@@ -184,7 +184,9 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
     table_.refuse_lock(request.id, LockState::table_full);
     return;
   }
-  if (request.intervals.empty()) {
+  const QueuedLock* preceding = queues.find_lock({request.id.client, acquisition.preceding_number});
+  if (request.intervals.empty() ||
+      (acquisition.preceding_number != 0 && (preceding == nullptr || !preceding->is_granted()))) {
     table_.refuse_lock(request.id, LockState::unavailable);
     return;
   }

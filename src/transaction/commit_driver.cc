@@ -58,8 +58,9 @@ class CommitDriver {
     }
   }
 
-  // Returns nullopt if pending updates must be resolved first. Nothing has then been written.
-  std::optional<CommitResult> run_protocol() {
+  // Returns nullopt if pending updates, or with `resolves_inserts` pending inserts, must be
+  // resolved first. Nothing has then been written.
+  std::optional<CommitResult> run_protocol(bool resolves_inserts) {
     // Those who have waited have changed its rows since.
     if (locks_.get_implicit_locks().has_exceeded_wait_budget()) [[unlikely]] {
       throw_conflict({});
@@ -75,7 +76,8 @@ class CommitDriver {
       CommitProtocol::Action action;
       const auto take_action = [&] { action = protocol_.take_action(); };
       protocol_.is_large() ? run_on_reader_thread(take_action) : take_action();
-      if (locks_.get_transfers().has_pending_updates() && !permits_pending_updates(action)) {
+      if ((resolves_inserts || locks_.get_transfers().has_pending_updates()) &&
+          !permits_pending_writes(action)) {
         return std::nullopt;
       }
       std::visit([this](auto& alternative) { perform_action(alternative); }, action);
@@ -85,7 +87,7 @@ class CommitDriver {
 
  private:
   // They get one direct submission. Anything else would compare their rows with a snapshot.
-  [[nodiscard]] bool permits_pending_updates(const CommitProtocol::Action& action) const {
+  [[nodiscard]] bool permits_pending_writes(const CommitProtocol::Action& action) const {
     const auto* finish = std::get_if<CommitProtocol::Finish>(&action);
     return finish != nullptr
                ? finish->outcome.kind != OutcomeKind::conflict
@@ -234,7 +236,6 @@ class CommitDriver {
     }
     // Such a loss is the cause of any change of a locked row.
     locks_.throw_if_lock_lost();
-    locks_.get_pending_inserts().validate_keys(*services_.storage.get_snapshot());
     ConflictError conflict(std::move(outcome.verdict.conflicting_key),
                            outcome.verdict.winning_sequence_number,
                            workspace_.snapshot->get_sequence_number());
@@ -269,15 +270,24 @@ class CommitDriver {
 
 CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& locks,
                           const CommitOptions& options) {
+  PendingInserts& inserts = locks.get_pending_inserts();
+  bool resolves_inserts =
+      !inserts.is_empty() && transaction.isolation_level == IsolationLevel::read_committed;
   while (true) {
     // The sequencer certifies only from the current snapshot, which resolve_updates() advances.
     locks.validate_unlocked_writes();
-    locks.get_pending_inserts().certify_parents();
+    inserts.certify_parents();
     if (std::optional<CommitResult> result =
-            CommitDriver(transaction, locks, options).run_protocol()) {
+            CommitDriver(transaction, locks, options).run_protocol(resolves_inserts)) {
       return *std::move(result);
     }
+    const bool has_inserts = inserts.wait_for_grants();
+    inserts.validate_keys(*transaction.get_latest_snapshot());
     locks.get_transfers().resolve_updates();
+    if (has_inserts) {
+      transaction.refresh_snapshot();
+    }
+    resolves_inserts = false;
   }
 }
 

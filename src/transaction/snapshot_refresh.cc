@@ -94,7 +94,11 @@ void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest
 bool Transaction::State::refresh_snapshot() {
   const std::uint64_t position =
       read_committed ? services.lock_client.get_release_position() : release_position;
-  const bool is_refreshed = move_to_snapshot(get_latest_snapshot());
+  std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
+  while (!is_in_statement() && locks.get_pending_inserts().wait_if_violated(*latest)) {
+    latest = get_latest_snapshot();
+  }
+  const bool is_refreshed = move_to_snapshot(std::move(latest));
   release_position = is_refreshed ? position : release_position;
   return is_refreshed;
 }

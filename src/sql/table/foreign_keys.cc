@@ -122,6 +122,12 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
       dependencies->require_table_lock(make_referenced_table_key(entry->table->oid));
     }
     dependencies->add_reference(make_storage_prefix(index.storage_id), key);
+    if (TransactionLocks& locks = transaction.get_locks();
+        locks.is_generated_insert && !transaction.has_written_key(key)) {
+      // Only then does the absence of a locked key prove a violation.
+      locks.is_generated_insert = is_clustered && !foreign_key.constraint->is_deferrable;
+      locks.get_pending_inserts().add_parent(key, foreign_key.constraint->oid);
+    }
     if (!is_clustered) {
       dependencies->add_reference(prefix, prefix + clustered_key);
     }

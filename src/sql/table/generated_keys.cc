@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/table/key_owner.h"
-#include "sql/table/partitions.h"
 #include "sql/table/write_plan.h"
 #include "transaction/locks/pending_inserts.h"
 
@@ -29,38 +28,37 @@ bool has_only_generated_keys(const WritePlan& plan, std::span<const ColumnIndex>
 }
 
 SqlError make_pending_insert_error(const PendingInsertError& conflict, const Catalog& catalog) {
+  const auto make_error = [&](SqlState sqlstate, std::string message, std::string detail,
+                              const Relation& table, const std::string& constraint_name) {
+    SqlError error(sqlstate, std::move(message));
+    error.detail = std::move(detail);
+    error.schema_name = catalog.get_schema(table.schema_oid).name;
+    error.table_name = table.name;
+    error.constraint_name = constraint_name;
+    return error;
+  };
   std::string_view key = conflict.key;
-  std::string_view row_key = conflict.row_key;
   const KeyOwner owner = find_key_owner(catalog, key);
-  const Relation* table = conflict.is_parent ? find_key_owner(catalog, row_key).table : owner.table;
-  if (owner.table == nullptr || table == nullptr) {
-    return {SqlState::serialization_failure, conflict.what()};
+  if (conflict.constraint_id == 0 && owner.table != nullptr) {
+    return make_error(
+        SqlState::unique_violation,
+        fmt::format("duplicate key value violates unique constraint \"{}\"", owner.index->name),
+        "Another transaction has committed a key of an earlier INSERT of this block.", *owner.table,
+        owner.index->name);
   }
-  SqlError error(
-      SqlState::unique_violation,
-      fmt::format("duplicate key value violates unique constraint \"{}\"", owner.index->name));
-  error.constraint_name = owner.index->name;
-  error.detail = "Another transaction has committed a key of an earlier INSERT of this block.";
-  if (conflict.is_parent) {
-    std::vector<const Relation*> parents = list_ancestors(catalog, *owner.table);
-    parents.push_back(owner.table);
-    const auto constraint = std::ranges::find_if(table->constraints, [&](const Constraint& other) {
-      return std::ranges::count(parents, other.referenced_table_oid, &Relation::oid) > 0;
-    });
-    const std::string name = constraint != table->constraints.end() ? constraint->name : "";
-    error = SqlError(
-        SqlState::foreign_key_violation,
-        fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
-                    table->name, name));
-    error.constraint_name = name;
-    error.detail = fmt::format(
-        "Another transaction has removed a key of table \"{}\" that an earlier INSERT of this "
-        "block references.",
-        owner.table->name);
+  for (const auto& [oid, table] : catalog.get_relations()) {
+    if (const auto constraint =
+            std::ranges::find(table->constraints, conflict.constraint_id, &Constraint::oid);
+        constraint != table->constraints.end()) {
+      return make_error(
+          SqlState::foreign_key_violation,
+          fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
+                      table->name, constraint->name),
+          "Another transaction has removed the parent of an earlier INSERT of this block.", *table,
+          constraint->name);
+    }
   }
-  error.schema_name = catalog.get_schema(table->schema_oid).name;
-  error.table_name = table->name;
-  return error;
+  return {SqlState::serialization_failure, conflict.what()};
 }
 
 }  // namespace quorate::sql

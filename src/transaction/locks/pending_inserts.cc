@@ -1,6 +1,8 @@
 #include "transaction/locks/pending_inserts.h"
 
 #include <algorithm>
+#include <span>
+#include <tuple>
 
 #include "transaction/snapshot_reads.h"
 
@@ -15,8 +17,9 @@ constexpr LockMode table_mode = LockMode::row_exclusive;
 constexpr LockMode parent_mode = LockMode::row_share;
 constexpr LockMode new_key_mode = LockMode::share_row_exclusive;
 
-bool has_parent(const LockRequest& request) {
-  return std::ranges::count(request.interval_modes, parent_mode) > 0;
+bool is_waiting_or_failed(const LockHandle& handle) {
+  const LockState state = handle.get_ticket().state;
+  return state == LockState::waiting || state > LockState::granted;
 }
 
 }  // namespace
@@ -34,12 +37,14 @@ std::optional<std::size_t> PendingInserts::find_violated_key(const LockRequest& 
   return std::nullopt;
 }
 
-bool PendingInserts::try_submit_request(const LockAcquisition& acquisition,
-                                        std::string_view row_key) {
+bool PendingInserts::try_submit_request(const LockAcquisition& acquisition) {
   const LockRequest& request = acquisition.request;
   LockClient& lock_client = transaction_.services.lock_client;
   std::size_t key_count = request.intervals.size();
   for (const Insert& insert : inserts_) {
+    if (is_waiting_or_failed(*insert.lock.handle)) {
+      return false;
+    }
     key_count += insert.lock.request.intervals.size();
   }
   if (key_count > max_pending_key_count ||
@@ -63,14 +68,19 @@ bool PendingInserts::try_submit_request(const LockAcquisition& acquisition,
         !find_violated_key(request, *transaction_.snapshot) &&
         (latest == transaction_.snapshot || !find_violated_key(request, *latest))) {
       handle = requester_.submit_request(
-          {.request = request, .read_set = acquisition.read_set, .passes_waiters = true});
+          {.request = request,
+           .read_set = acquisition.read_set,
+           .passes_waiters = true,
+           .preceding_number = inserts_.empty() ? 0 : inserts_.back().lock.handle->get_number()});
     }
   });
   if (!handle) {
     return false;
   }
   ++transaction_.services.counters.pending_insert_count;
-  inserts_.push_back({{std::move(handle), request}, std::string(row_key)});
+  const std::uint64_t position = handle->get_number();
+  inserts_.push_back(
+      {{std::move(handle), request}, position, std::exchange(statement_parents_, {})});
   return true;
 }
 
@@ -78,9 +88,13 @@ void PendingInserts::validate_keys(const Snapshot& snapshot) const {
   for (const Insert& insert : inserts_) {
     const LockRequest& request = insert.lock.request;
     if (const std::optional<std::size_t> index = find_violated_key(request, snapshot)) {
-      throw PendingInsertError(request.intervals[*index].begin, insert.row_key,
-                               request.get_mode(*index) == parent_mode,
-                               transaction_.snapshot->get_sequence_number());
+      const std::string& key = request.intervals[*index].begin;
+      const auto parent = insert.parents.find(key);
+      throw PendingInsertError(
+          key,
+          request.get_mode(*index) == parent_mode && parent != insert.parents.end() ? parent->second
+                                                                                    : 0,
+          transaction_.snapshot->get_sequence_number());
     }
   }
 }
@@ -98,25 +112,48 @@ void PendingInserts::follow_snapshot(const Snapshot& snapshot) {
     }
     if (insert.grant_sequence_number && insert.lock.handle->is_granted() &&
         insert.grant_sequence_number <= snapshot.get_sequence_number()) {
-      held_locks_.add_lock(std::exchange(insert.lock, {}));
+      held_locks_.add_lock(std::exchange(insert.lock, {}), insert.position);
     }
   }
   std::erase_if(inserts_, [](const Insert& insert) { return insert.lock.handle == nullptr; });
 }
 
+bool PendingInserts::wait_for_requests(std::size_t insert_count) {
+  for (Insert& insert : std::span(inserts_).first(insert_count)) {
+    std::shared_ptr<LockHandle>& handle = insert.lock.handle;
+    if (requester_.wait_for_decision(*handle) == LockState::unavailable) {
+      handle = requester_.submit_request({insert.lock.request});
+      std::ignore = requester_.wait_for_decision(*handle);
+    }
+    throw_if_lock_failed(std::max(handle->get_ticket().state.load(), LockState::waiting));
+    insert.grant_sequence_number = transaction_.get_latest_snapshot()->get_sequence_number();
+  }
+  return insert_count > 0;
+}
+
 bool PendingInserts::wait_for_parents() {
-  bool needs_snapshot = false;
-  for (Insert& insert : inserts_) {
-    LockHandle& handle = *insert.lock.handle;
+  std::size_t insert_count = 0;
+  for (std::size_t index = 0; index < inserts_.size(); ++index) {
     // The holder of any key for which it waits could request the block's next lock.
-    if (has_parent(insert.lock.request) || handle.get_ticket().state == LockState::waiting ||
-        handle.get_ticket().state > LockState::granted) {
-      throw_if_lock_failed(requester_.wait_for_decision(handle));
-      insert.grant_sequence_number = transaction_.get_latest_snapshot()->get_sequence_number();
-      needs_snapshot = true;
+    if (const HeldLock& lock = inserts_[index].lock;
+        std::ranges::count(lock.request.interval_modes, parent_mode) > 0 ||
+        is_waiting_or_failed(*lock.handle)) {
+      insert_count = index + 1;
     }
   }
-  return needs_snapshot;
+  return wait_for_requests(insert_count);
+}
+
+bool PendingInserts::wait_if_violated(const Snapshot& snapshot) {
+  if (snapshot.get_sequence_number() == transaction_.snapshot->get_sequence_number()) {
+    return false;
+  }
+  const auto violated = std::ranges::find_if(inserts_, [&](const Insert& insert) {
+    return (!insert.grant_sequence_number ||
+            insert.grant_sequence_number > snapshot.get_sequence_number()) &&
+           find_violated_key(insert.lock.request, snapshot);
+  });
+  return violated != inserts_.end() && wait_for_requests(violated - inserts_.begin() + 1);
 }
 
 void PendingInserts::certify_parents() {

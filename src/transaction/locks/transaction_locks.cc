@@ -235,6 +235,7 @@ WriteDependencies& TransactionLocks::get_write_dependencies() {
 void TransactionLocks::begin_statement() {
   conflicting_keys_.clear();
   session_acquisitions_.clear();
+  pending_inserts_.begin_statement();
   has_statement_barrier_ &= retry_count_ > 0;
   early_grant_ = {};
   has_early_lock_ = has_skipped_new_keys_ = false;
@@ -322,9 +323,7 @@ bool TransactionLocks::try_submit_insert(const WriteDependencies::Statement& sta
       acquisition.read_set.empty() || statement.last_write == nullptr) {
     return false;
   }
-  if (!acquisition.request.intervals.empty() &&
-      !pending_inserts_.try_submit_request(
-          acquisition, transaction_.writes.load_write(statement.last_write)->mutation.key)) {
+  if (!acquisition.request.intervals.empty() && !pending_inserts_.try_submit_request(acquisition)) {
     return false;
   }
   transaction_.record_effect(Effect::lock_grant);

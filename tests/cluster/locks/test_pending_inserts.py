@@ -1,6 +1,8 @@
 """At READ COMMITTED, an INSERT with generated keys returns before its locks are granted."""
 
 import collections
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import wait_until
@@ -13,7 +15,8 @@ SCHEMA = """
     CREATE TABLE depots (id int PRIMARY KEY, is_open bool DEFAULT true, code int UNIQUE);
     INSERT INTO depots SELECT i, true, i FROM generate_series(1, 99) i;
     CREATE TABLE orders (id serial PRIMARY KEY, depot int REFERENCES depots, owner text,
-                         depot_code int REFERENCES depots (code));
+                         depot_code int REFERENCES depots (code), target int REFERENCES depots,
+                         later_depot int REFERENCES depots DEFERRABLE);
     CREATE INDEX ON orders (owner);
     CREATE TABLE lines (order_id int REFERENCES orders, number int, PRIMARY KEY (order_id, number));
     CREATE TABLE tokens (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
@@ -45,6 +48,8 @@ CASES = {
     "one_supplied_key": ("", "INSERT INTO orders VALUES (DEFAULT), (-1)", 0),
     "computed_key": ("", "INSERT INTO orders VALUES (-nextval('orders_id_seq'))", 0),
     "other_unique_key": ("", "INSERT INTO labels (code) VALUES (7)", 0),
+    "parent_by_unique_key": ("", "INSERT INTO orders (depot_code) VALUES (1)", 0),
+    "deferrable_parent": ("", "INSERT INTO orders (later_depot) VALUES (1)", 0),
     "on_conflict": ("", f"{NEW_ORDER} ON CONFLICT DO NOTHING", 0),
     "query": ("", "INSERT INTO orders (depot) SELECT id FROM depots WHERE id = 1", 0),
     "savepoint": ("", f"SAVEPOINT s; {NEW_ORDER}", 0),
@@ -161,11 +166,12 @@ RACES = {
     "key_then_savepoint": (ADD_RIVAL_ROW, "SAVEPOINT s; DELETE FROM orders", "23505"),
     "parent_then_commit": (DELETE_PARENT, "COMMIT", "23503"),
     "parent_then_query": (DELETE_PARENT, "SELECT 1", "23503"),
-    "parent_code_then_commit": (
-        "UPDATE depots SET code = NULL WHERE id = {depot}",
+    "replaced_parent_then_commit": (
+        f"{DELETE_PARENT}; COMMIT; INSERT INTO depots VALUES ({{depot}})",
         "COMMIT",
-        "23503",
+        SUCCESS,
     ),
+    "removed_key_then_commit": (f"{ADD_RIVAL_ROW}; COMMIT; DELETE FROM orders", "COMMIT", SUCCESS),
     "updated_parent_then_commit": ("UPDATE depots SET is_open = false", "COMMIT", SUCCESS),
     "holder_then_query": (
         f"{BEGIN}; SELECT FROM depots WHERE id = {{depot}} FOR UPDATE;"
@@ -182,7 +188,7 @@ def test_race_with_unknown_rival_fails_a_later_statement(start_cluster):
     delay_lagging_node(cluster)
     block = cluster.open_connection(LAGGING_NODE)
     depots = iter(range(2, 100))
-    insert = "INSERT INTO orders (depot, depot_code, owner) VALUES ({0}, {0}, 'block')"
+    insert = "INSERT INTO orders (target, owner) VALUES ({0}, 'block')"
 
     def get_count():
         return cluster.get_metric(LAGGING_NODE, PENDING_COUNT)
@@ -202,6 +208,7 @@ def test_race_with_unknown_rival_fails_a_later_statement(start_cluster):
             return None
         owners = [owner for (owner,) in rival.execute("SELECT owner FROM orders")]
         assert ("block" in owners) == (outcome.message == "COMMIT")
+        assert outcome.sqlstate != "23503" or "orders_target_fkey" in outcome.message
         return outcome.rows or outcome.sqlstate
 
     # Neither the planning nor the execution of an insert waits for the earlier ones' grants.
@@ -215,6 +222,26 @@ def test_race_with_unknown_rival_fails_a_later_statement(start_cluster):
         return request_count == 0
 
     wait_until(has_unreported_requests, "five inserts return before their requests arrive")
+
+    def has_ordered_parents():
+        cache_table_locks(block, get_count, insert.format(1))
+        lock = "SELECT FROM depots WHERE id = {} FOR UPDATE"
+        rival.execute(f"{BEGIN}; {lock.format(98)}")
+        initial_count = get_count()
+        with ThreadPoolExecutor(1) as executor:
+            statements = f"{BEGIN}; {insert.format(98)}; {insert.format(99)}; SELECT; COMMIT"
+            call = executor.submit(try_execute, block, statements)
+            wait_until(
+                lambda: rival.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount,
+                "the first insert's request waits",
+            )
+            is_pending = get_count() == initial_count + 2
+            time.sleep(0.2)
+            rival.execute(f"{lock.format(99)}; COMMIT")
+            assert call.result().sqlstate == SUCCESS
+        return is_pending
+
+    wait_until(has_ordered_parents, "a second insert is pending behind one that waits")
     results = {}
     for name, (statements, next_statement, _) in RACES.items():
         while (result := try_race(statements, next_statement)) is None:
