@@ -63,6 +63,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [RocksDB with a column family per large table](rocksdb-per-table.md)
 - [Dividing the memory when it is a tenth of the data](row-cache.md)
 - [Overlapping a transaction's disk reads](read-prefetch.md)
+- [Batching disk reads and wake-ups](read-batching.md)
 - [Scans over removed rows](removed-rows.md)
 - [Very wide rows and the memory budget](wide-rows.md)
 - [Storage's processor time, disk bursts and memory](storage-cpu.md)

@@ -85,6 +85,15 @@ void EpollLoop::post_long_task(Duration run_time, Task task) {
       std::move(task));
 }
 
+void EpollLoop::post_at_turn_end(Task task) {
+  turn_end_tasks_.push_back(std::move(task));
+}
+
+void EpollLoop::set_min_wake_interval(Duration interval, MonotonicTime end_time) {
+  min_wake_interval_ = interval;
+  wake_interval_end_time_ = end_time;
+}
+
 bool EpollLoop::watch_descriptor(int descriptor, std::uint32_t events,
                                  DescriptorHandler& handler) const {
   epoll_event event{.events = events, .data = {.ptr = &handler}};
@@ -122,6 +131,24 @@ void EpollLoop::wake_and_unlock(std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   eventfd_write(wake_descriptor_, 1);
   --waker_count_;
+}
+
+// Returns true if the loop has a minimum wake interval and had no work. No post() ends this sleep,
+// because is_waiting_ is false.
+bool EpollLoop::sleep_for_wake_interval() {
+  if (min_wake_interval_ == Duration::zero() || !long_tasks_.empty()) {
+    return false;
+  }
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  if (current_time >= wake_interval_end_time_) {
+    min_wake_interval_ = Duration::zero();
+    return false;
+  }
+  if (const std::lock_guard lock(mutex_); is_stopping_ || !pending_tasks_.empty()) {
+    return false;
+  }
+  std::this_thread::sleep_for(last_wake_time_ + min_wake_interval_ - current_time);
+  return true;
 }
 
 // Returns the timeout for epoll_wait() in milliseconds.
@@ -205,11 +232,23 @@ void EpollLoop::run_stages() {
   }
 }
 
+void EpollLoop::run_turn_end_tasks() {
+  // NOLINTNEXTLINE(modernize-loop-convert): a task may append another.
+  for (std::size_t index = 0; index < turn_end_tasks_.size(); ++index) {
+    std::exchange(turn_end_tasks_[index], nullptr)();
+  }
+  turn_end_tasks_.clear();
+}
+
 void EpollLoop::run_loop() {
   std::array<epoll_event, 128> events{};
   std::vector<Task> tasks;
   while (true) {
+    const bool was_idle = sleep_for_wake_interval();
     const int event_count = wait_for_events(events);
+    if (was_idle) {
+      last_wake_time_ = SystemClock().get_monotonic_time();
+    }
     if (!take_ready_tasks(tasks)) {
       return;
     }
@@ -234,6 +273,7 @@ void EpollLoop::run_loop() {
     if (has_long_tasks) {
       run_long_tasks((SystemClock().get_monotonic_time() - start_time) / short_work_weight);
     }
+    run_turn_end_tasks();
   }
 }
 

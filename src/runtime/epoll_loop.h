@@ -47,6 +47,13 @@ class EpollLoop : public Executor {
   // events and other tasks, and those of shorter computations first.
   // Precondition: is_current_thread().
   void post_long_task(Duration run_time, Task task);
+  // Runs `task` after the current turn's events and tasks, without polling in between.
+  // Precondition: is_current_thread().
+  void post_at_turn_end(Task task);
+  // Until `end_time`, a loop that has run out of work sleeps until `interval` has passed since it
+  // last woke up, so that the events and tasks of that time share one turn. Replaces the previous
+  // call. Precondition: is_current_thread().
+  void set_min_wake_interval(Duration interval, MonotonicTime end_time);
 
   // In such a turn, suspends the current fiber until its loop reaches `stage`, unless it already
   // has. Does nothing outside a fiber or a loop.
@@ -69,6 +76,8 @@ class EpollLoop : public Executor {
   void run_loop();
   void run_stages();
   void run_long_tasks(Duration min_duration);
+  void run_turn_end_tasks();
+  [[nodiscard]] bool sleep_for_wake_interval();
   int prepare_wait();
   int wait_for_events(std::span<epoll_event> events);
   bool take_ready_tasks(std::vector<Task>& tasks);
@@ -79,13 +88,18 @@ class EpollLoop : public Executor {
   std::mutex mutex_;
   std::vector<Task> pending_tasks_;
   std::multimap<MonotonicTime, Task> delayed_tasks_;
-  // These five are not guarded by mutex_.
+  // The members from here through last_wake_time_ are not guarded by mutex_.
   std::array<std::vector<Fiber*>, 2> stage_queues_;
   // Fibers wait only for this stage and later ones.
   std::size_t next_stage_index_ = stage_queues_.size();
   std::multimap<MonotonicTime, Task> long_tasks_;
   Task timer_task_;
   MonotonicTime timer_deadline_;
+  std::vector<Task> turn_end_tasks_;
+  Duration min_wake_interval_{0};
+  MonotonicTime wake_interval_end_time_;
+  // Only while min_wake_interval_ is not zero.
+  MonotonicTime last_wake_time_;
   bool is_waiting_ = false;
   // Threads that are writing to wake_descriptor_, although their task may already have run.
   std::atomic<int> waker_count_ = 0;

@@ -9,26 +9,25 @@
 #include <liburing.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 
+#include "common/file_descriptor.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/fiber.h"
+#include "runtime/read_batching_policy.h"
 
 namespace quorate {
 namespace {
+
+// A submission and a wake-up each cost as much as ten more reads in the same submission, so the
+// loop wakes up only this often while the ReadBatchingPolicy says so.
+constexpr Duration batching_wake_interval = std::chrono::microseconds(700);
 
 // One event loop's io_uring.
 class ReadRing final : public DescriptorHandler {
  public:
   explicit ReadRing(EpollLoop& loop) : loop_(loop) {
-    // The loop enters the kernel often enough to need no interrupt for a completion.
-    int result = io_uring_queue_init(max_started_count, &ring_, IORING_SETUP_COOP_TASKRUN);
-    if (result == -EINVAL) {  // The flag needs Linux 5.19.
-      result = io_uring_queue_init(max_started_count, &ring_, 0);
-    }
-    if (result == 0 && !loop.watch_descriptor(ring_.ring_fd, EPOLLIN, *this)) {
-      result = -errno;
-      io_uring_queue_exit(&ring_);
-    }
+    const int result = open_ring();
     is_open_ = result == 0;
     static std::once_flag is_reported;
     if (!is_open_) {
@@ -46,7 +45,11 @@ class ReadRing final : public DescriptorHandler {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
 
-  void read_files(std::span<FileRead> reads) {
+  void read_files(std::span<FileRead> reads, const void* client) {
+    if (client != nullptr) {
+      loop_.set_min_wake_interval(batching_wake_interval,
+                                  policy_.record_wait(client, SystemClock().get_monotonic_time()));
+    }
     Waiter waiter{*get_current_fiber(), reads.size()};
     absl::InlinedVector<Request, 8> requests;
     requests.reserve(reads.size());
@@ -58,6 +61,11 @@ class ReadRing final : public DescriptorHandler {
   }
 
   void handle_events(std::uint32_t /*events*/) override {
+    if (started_count_ == 0) {
+      return;
+    }
+    // If it leaves some completions deferred, those that it posts cause another event.
+    io_uring_get_events(&ring_);
     for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring_, &completion) == 0;) {
       const Request& request = *static_cast<Request*>(io_uring_cqe_get_data(completion));
       request.read->result = completion->res;
@@ -86,10 +94,34 @@ class ReadRing final : public DescriptorHandler {
     Waiter* waiter;
   };
 
+  // Returns zero or a negated errno.
+  int open_ring() {
+    // With these flags, a completion neither interrupts the loop nor ends its sleep.
+    int result = io_uring_queue_init(max_started_count, &ring_,
+                                     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
+    if (result == -EINVAL) {  // They need Linux 6.1.
+      result = io_uring_queue_init(max_started_count, &ring_, 0);
+    }
+    if (result != 0) {
+      return result;
+    }
+    // The ring's own descriptor does not report deferred completions. This one is edge-triggered,
+    // so its counter is never read.
+    event_descriptor_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    const int descriptor = event_descriptor_.get();
+    result = descriptor >= 0 && loop_.watch_descriptor(descriptor, EPOLLIN | EPOLLET, *this)
+                 ? io_uring_register_eventfd(&ring_, descriptor)
+                 : -errno;
+    if (result != 0) {
+      io_uring_queue_exit(&ring_);
+    }
+    return result;
+  }
+
   void schedule_submission(Duration delay) {
     if (!std::exchange(is_submission_scheduled_, true)) {
       const auto submit = [this] { submit_requests(); };
-      delay == Duration::zero() ? loop_.post(submit) : loop_.post_after(delay, submit);
+      delay == Duration::zero() ? loop_.post_at_turn_end(submit) : loop_.post_after(delay, submit);
     }
   }
 
@@ -112,6 +144,8 @@ class ReadRing final : public DescriptorHandler {
 
   EpollLoop& loop_;
   io_uring ring_{};
+  FileDescriptor event_descriptor_;
+  ReadBatchingPolicy policy_;
   bool is_open_ = false;
   bool is_submission_scheduled_ = false;
   std::deque<Request*> queued_requests_;
@@ -120,14 +154,14 @@ class ReadRing final : public DescriptorHandler {
 
 }  // namespace
 
-bool try_read_through_ring(std::span<FileRead> reads) {
+bool try_read_through_ring(std::span<FileRead> reads, const void* client) {
   EpollLoop* loop = EpollLoop::get_current();
   if (loop == nullptr || get_current_fiber() == nullptr) {
     return false;
   }
   thread_local ReadRing ring(*loop);
   if (ring.is_open() && !reads.empty()) {
-    ring.read_files(reads);
+    ring.read_files(reads, client);
   }
   return ring.is_open();
 }

@@ -68,7 +68,7 @@ void perform_file_reads(std::span<FileRead> reads, TransactionClient* client) {
       })) {
     lock.emplace(client);
   }
-  if (try_read_through_ring(reads)) {
+  if (try_read_through_ring(reads, client)) {
     return;
   }
   run_on_reader_thread([reads] {

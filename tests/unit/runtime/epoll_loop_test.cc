@@ -103,5 +103,48 @@ TEST(EpollLoopTest, DestructorWaitsForAThreadThatIsStillWakingTheLoop) {
   }
 }
 
+TEST(EpollLoopTest, TurnEndTaskFollowsTheTurnsTasksAndPrecedesPostedOnes) {
+  EpollLoop loop("test");
+  std::string order;
+  OneShotEvent completion;
+  loop.post([&] {
+    loop.post([&] {
+      loop.post([&] {
+        order += "next turn";
+        completion.signal();
+      });
+      loop.post_at_turn_end([&] { order += "end, "; });
+    });
+    loop.post([&] { order += "same turn, "; });
+  });
+  completion.wait();
+  EXPECT_EQ(order, "same turn, end, next turn");
+}
+
+TEST(EpollLoopTest, MinWakeIntervalDelaysOnlyAnIdleLoop) {
+  constexpr Duration interval = std::chrono::milliseconds(20);
+  constexpr int wake_count = 5;
+  EpollLoop loop("test");
+  const auto run_task = [&](Task task) {
+    OneShotEvent completion;
+    loop.post([&] {
+      task();
+      loop.post_after(Duration(1), [&] { completion.signal(); });
+    });
+    completion.wait();
+  };
+  const MonotonicTime start_time = SystemClock().get_monotonic_time();
+  for (int index = 0; index <= wake_count; ++index) {
+    run_task([&] { loop.set_min_wake_interval(interval, MonotonicTime::max()); });
+  }
+  EXPECT_GE(SystemClock().get_monotonic_time() - start_time, wake_count * interval);
+
+  // The test would time out if the loop slept despite a pending task, or after the end time.
+  run_task([&] {
+    loop.set_min_wake_interval(std::chrono::hours(1), MonotonicTime::max());
+    loop.post([&] { loop.set_min_wake_interval(std::chrono::hours(1), start_time); });
+  });
+}
+
 }  // namespace
 }  // namespace quorate
