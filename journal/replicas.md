@@ -79,7 +79,6 @@ One voter and three replicas in one site, of which the first feeds the others; t
 
 A local cluster with 21 replicas formed its tree, lost and regained its quorum, and formed the tree again. The simulator's scenario passed 1,200 seeds with 3,987 snapshots.
 Three things worked in one run by hand and have no test yet: row expiry under a linearizable read, a transaction of 120 MB, and an incremental snapshot from a replica.
-Log archiving from a replica has not been tried.
 
 Not measured: 100 replicas, the peak rate, delayed or lossy links, and the cost to the voters' commit latency.
 
@@ -91,5 +90,5 @@ Not measured: 100 replicas, the peak rate, delayed or lossy links, and the cost 
 - Empty replicas that start together do not wait for their planned parent's snapshot, so up to 8 take one from each voter, across sites. `node add` adds one at a time.
 - A periodic `verify` starts its scan on all replicas at once.
 - Compressing submissions, and fairness between replicas while the sequencer refuses their batches.
-- A slow replica does not send its clients away, and a stalled applier does not end its process.
+- A slow replica does not send its clients away.
 - The main simulator's faults (rolled-back disks, full disks, membership changes, skewed clocks) do not reach replicas. The scenario `replicas` is separate.

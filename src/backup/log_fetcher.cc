@@ -29,8 +29,13 @@ std::vector<Batch> LogFetcher::fetch_batches(LogPosition last_position) {
   const SequenceNumber next_sequence_number = last_position.sequence_number + 1;
   const std::size_t node_count = configuration_->nodes.size();
   std::size_t permanent_failure_count = 0;
-  for (std::size_t attempt = 0; attempt < node_count; ++attempt, ++node_index_) {
-    const std::string& node_name = configuration_->nodes[node_index_ % node_count].name;
+  bool has_voter_answered = false;
+  for (const NodeConfiguration* node : list_nodes_by_preference()) {
+    // A replica has no newer entries than the voters, but may have older ones.
+    if (node->is_replica && has_voter_answered) {
+      break;
+    }
+    const std::string& node_name = node->name;
     const MonotonicTime start_time = SystemClock().get_monotonic_time();
     if (start_time < histories_[node_name].retry_time) {
       continue;
@@ -51,7 +56,9 @@ std::vector<Batch> LogFetcher::fetch_batches(LogPosition last_position) {
     if (std::exchange(histories_[node_name].last_status, status) != status && !status.ok()) {
       fmt::print(stderr, "quorate: warning: {}\n", get_message(status));
     }
+    has_voter_answered |= batches.ok() && !node->is_replica;
     if (batches.ok() && !batches->empty()) {
+      node_index_ = node - configuration_->nodes.data();
       stall_start_time_.reset();
       request_timeout_ = std::clamp(4 * duration, min_request_timeout, max_request_timeout);
       return *std::move(batches);
@@ -59,6 +66,20 @@ std::vector<Batch> LogFetcher::fetch_batches(LogPosition last_position) {
   }
   handle_stall(next_sequence_number);
   return {};
+}
+
+std::vector<const NodeConfiguration*> LogFetcher::list_nodes_by_preference() const {
+  const std::vector<NodeConfiguration>& nodes = configuration_->nodes;
+  std::vector<const NodeConfiguration*> sorted_nodes;
+  for (const bool is_replica : {false, true}) {
+    for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
+      if (const auto& node = nodes[(node_index_ + offset) % nodes.size()];
+          node.is_replica == is_replica) {
+        sorted_nodes.push_back(&node);
+      }
+    }
+  }
+  return sorted_nodes;
 }
 
 absl::StatusOr<std::vector<Batch>> LogFetcher::read_from_node(const std::string& node_name,

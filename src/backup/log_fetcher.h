@@ -28,6 +28,8 @@ class LogFetcher {
     MonotonicTime retry_time;
   };
 
+  // The voters come first. Each kind starts at node_index_.
+  [[nodiscard]] std::vector<const NodeConfiguration*> list_nodes_by_preference() const;
   absl::StatusOr<std::vector<Batch>> read_from_node(const std::string& node_name,
                                                     LogPosition last_position);
   void handle_stall(SequenceNumber next_sequence_number);
@@ -41,6 +43,7 @@ class LogFetcher {
   Duration stall_timeout_;
   // Follows the duration of the last reply, and doubles with each timeout.
   Duration request_timeout_;
+  // Of the node that last supplied entries.
   std::size_t node_index_ = 0;
   std::map<std::string, NodeHistory> histories_;
   std::optional<MonotonicTime> stall_start_time_;

@@ -122,7 +122,8 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
 }
 
 void PeerCalls::send_report(NodeId destination, const ServiceReport& report) {
-  if (replica_.get_cluster_version() >= ClusterVersion::v6) {
+  if (replica_.get_cluster_version() >= ClusterVersion::v6 &&
+      replica_.get_kind() == NodeKind::voter) {
     replica_.send_direct_message(destination, encode(PeerMessage(report)));
   }
 }

@@ -24,7 +24,7 @@ class PeerCalls {
   // See sql::EngineOptions::call_peers.
   std::vector<sql::PeerReply> call_peers(const std::string& request,
                                          std::optional<std::int32_t> node_index);
-  // Does nothing before cluster version 6.
+  // Does nothing before cluster version 6, or on a replica.
   void send_report(NodeId destination, const ServiceReport& report);
   // Throws DecodeError. `engine` must live until stop_thread().
   void handle_message(sql::Engine& engine, DegradationMonitor& monitor, NodeId sender,

@@ -29,11 +29,14 @@ bool StallExitPolicy::should_exit(const ReplicaStatus& status, MonotonicTime cur
       working_names.insert(peer.name);
     }
   }
+  const auto is_working = [&](const ViewNode& node) {
+    return working_names.contains(node.descriptor.name);
+  };
+  // Only a synced node keeps its children, so a parent has applied what it sent a while ago.
+  const bool has_working_parent = !status.tree.parent_name.empty();
   // An applier that waits for disk space resumes by itself.
   return status.load.new_data_capacity > 0 &&
-         Quorum::from_selection(status.view, [&](const ViewNode& node) {
-           return working_names.contains(node.descriptor.name);
-         }).is_complete();
+         (has_working_parent || Quorum::from_selection(status.view, is_working).is_complete());
 }
 
 }  // namespace quorate

@@ -38,8 +38,13 @@ def add_replicas(options, cluster):
     start_time = time.monotonic()
     for node in cluster.replicas:
         node.start_process()
+
+    def add_replica(node):
         wait_until(node.has_started, f"node {node.name} answers")
         cluster.run_command("node", "add", "--node", node.name)
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        list(executor.map(add_replica, cluster.replicas))
     return time.monotonic() - start_time
 
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from change_feed import FeedConsumer, Row, get_current_lsn
 from cluster import Cluster, Node, wait_until
 
 ClusterFactory = Callable[..., Cluster]
@@ -152,6 +153,32 @@ def test_slot_continues_between_voter_and_replica(hub_cluster: Cluster) -> None:
             (f"table public.parcels: INSERT: id[integer]:{parcel_id}",)
         ]
     replica.execute_sql("SELECT pg_drop_replication_slot('slot')")
+
+
+def test_stream_continues_on_another_replica(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    start_with_writers(cluster)
+    voter = cluster.nodes[0]
+    voter.execute_sql("CREATE TABLE parcels (id int PRIMARY KEY)")
+    voter.execute_sql("CREATE PUBLICATION feed FOR TABLE parcels")
+    voter.execute_sql("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')")
+    is_free = "SELECT NOT active FROM pg_replication_slots"
+    for parcel_id, name in enumerate(("hub-2", "hub-3")):
+        replica = cluster.get_node(name)
+        with FeedConsumer(replica.get_connection_string(), "slot", "feed") as consumer:
+            voter.execute_sql("INSERT INTO parcels VALUES (%s)", (parcel_id,))
+            (commit,) = consumer.read_commits(get_current_lsn(voter.get_connection_string()))
+            tables: dict[str, dict[Row, Row]] = {"parcels": {}}
+            commit.apply_changes(tables)
+            assert list(tables["parcels"]) == [(str(parcel_id),)]
+            consumer.confirm_position(commit.end_lsn)
+            query = "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots"
+            wait_until(
+                lambda q=query, lsn=commit.end_lsn: voter.execute_sql(q)[0][0] >= lsn,
+                "the position is stored",
+            )
+            replica.kill_process()
+        wait_until(lambda: voter.execute_sql(is_free)[0][0], "the slot is free")
 
 
 def test_locks_and_writes_outlast_the_gateway(create_cluster: ClusterFactory) -> None:

@@ -3,12 +3,14 @@
 import json
 import shutil
 import signal
+import subprocess
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import psycopg
 import pytest
 from cluster import (
+    BINARY_DIRECTORY,
     Cluster,
     Node,
     get_release_directory,
@@ -159,17 +161,43 @@ def test_status_metrics_and_verify_cover_replicas(hub_cluster: Cluster) -> None:
     )
 
 
-def test_backup_from_replica_restores(create_cluster: ClusterFactory, tmp_path: Path) -> None:
+def test_backup_and_archive_from_replica_restore(
+    create_cluster: ClusterFactory, tmp_path: Path
+) -> None:
     cluster = create_cluster(node_count=1)
     (replica,) = start_with_replicas(cluster, ["hub"])
     insert_items(cluster.nodes[0], 1, 500)
     cluster.run_command("backup", "--node", replica.name, "--directory", tmp_path / "backup")
+    insert_items(cluster.nodes[0], 501, 100)
+    assert count_items(replica) == 600
     replica.stop_process()
-    cluster.nodes[0].stop_process()
+    archive = ("archive", "--once", "--directory", tmp_path / "backup")
+    assert replica.name not in cluster.run_command(*archive).stderr
+
+    # Without a voter, the archiver takes the last commits from the replica.
+    cluster.start_nodes([replica])
+    insert_items(cluster.nodes[0], 601, 100)
+    assert count_items(replica) == 700
+    position = replica.get_status()["applied_sequence_number"]
+    wait_until(lambda: replica.get_status()["durable_sequence_number"] >= position, "it syncs")
+    cluster.nodes[0].kill_process()
+    options = ("--directory", tmp_path / "backup", "--config", cluster.configuration_path)
+
+    def has_archived_all() -> bool:
+        result = run_program("quorate", "backup", "list", "--json", *options, check=False)
+        backups = json.loads(result.stdout or "[]")
+        return any(backup["last_sequence_number"] >= position for backup in backups)
+
+    with subprocess.Popen([BINARY_DIRECTORY / "quorate", "archive", *options]) as archiver:
+        try:
+            wait_until(has_archived_all, "the archive has the replica's entries")
+        finally:
+            archiver.kill()
+    replica.stop_process()
     restored = create_cluster(node_count=1)
     restored.run_command("restore", "--node", "east-1", "--directory", tmp_path / "backup")
     restored.start_nodes()
-    assert count_items(restored.nodes[0]) == 500
+    assert count_items(restored.nodes[0]) == 700
 
 
 def test_tree_repairs_itself_without_a_view_change(create_cluster: ClusterFactory) -> None:

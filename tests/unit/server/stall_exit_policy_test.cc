@@ -42,6 +42,14 @@ TEST_F(StallExitPolicyTest, ExitsOnlyWhileTheProgressOfAQuorumIsRecent) {
   EXPECT_FALSE(should_exit_after(seconds(5)));
 }
 
+TEST_F(StallExitPolicyTest, ReplicaExitsOnlyWhileItHasAParent) {
+  status.peers.clear();
+  status.tree.is_replica = true;
+  EXPECT_FALSE(should_exit_after(seconds(1)));
+  status.tree.parent_name = "east";
+  EXPECT_TRUE(should_exit_after(seconds(1)));
+}
+
 TEST_F(StallExitPolicyTest, StaysIfAPeerIsNotSynced) {
   apply_on_peers();
   status.peers[0].state = NodeState::catching_up;
