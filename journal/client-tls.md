@@ -56,4 +56,4 @@ Three nodes of one loop, 12,000 writes a second, the test build, a busy machine.
 | A thread reuses its record buffers, of 8 and 16 KiB, without the allocator | By the profile, jemalloc falls from 2.8 to 2.0, and the hooks take 0.1 more | Yes |
 | No check of the error queue before a call, and `syscall()` instead of the cancellable `send()` and `recv()` | +0.8 ± 1.4 | No. `SSL_get_error()` needs an empty queue |
 
-Read-ahead and a single BIO were in place already. The rest is flat: each direction runs about 550 cache lines of code in 75 pages. The provider's parameter lists are about 1 us of that, and only the deprecated engines avoid them.
+The first two together gave -3.2 ± 0.7 in a longer run. Read-ahead and a single BIO were in place already. The rest is flat: each direction runs about 550 cache lines of code in 75 pages. The provider's parameter lists are about 1 us of that, and only the deprecated engines avoid them.

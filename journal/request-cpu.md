@@ -84,3 +84,39 @@ for the table files would help.
 read-set was sorted and merged again and again. It now remembers 4,096 recent reads. With the inline
 comparison, 300,000 rows took 1,212 ms instead of 1,628, in one simultaneous pair. PostgreSQL took 182
 and 377 ms beside them. What remains is two tree insertions per row, and staging.
+
+## After compiled requests
+
+The aim was 45 us per write in the SQL loops, from 76. **It is missed by far: the changes below and [those of TLS](client-tls.md#how-openssl-is-called) save about 4 us.** Three emulated nodes with one loop and 680 TLS connections each ran
+12,000 writes a second on a busy 32-core virtual machine. The release build before these changes, under `perf`, which itself adds about 6 us to the switches:
+
+| Part | us per write |
+|---|---|
+| Kernel: `epoll_wait` with 0.8 sleeps per write 12.5, `send` 11.3 (6.3 of it the client's side of the loopback interface), `recv` 2.0, interrupts 2.3 | 28 |
+| OpenSSL, with its share of the allocator and the C library | 12 |
+| Compiled requests, 1.0 per write: storage 2.6, operators and row formats 4.5, the rest 5 | 12 |
+| The general path, 0.25 requests per write: blocks, hot rows and duplicate keys | 7 |
+| The loop, fibers, prefetches, the submission and the outcome | 8 |
+| **Total** | **67** |
+
+On a quiet machine the kernel alone takes 38 us, because its processors halt. So 45 us would leave 7 for TLS and SQL. No function of the program but the storage's look-up and the prefetches exceeds 1 us.
+
+Switches alternated every 0.2 to 0.3 s in the test build. The figures are medians of the differences within a round, with their standard errors:
+
+| Change | SQL loops, us per write | Kept |
+|---|---|---|
+| The two changes of TLS | -3.2 ± 0.7 | Yes |
+| A turn prefetches all its connections' first lines; an outcome prefetches its connection, and no longer the table of statements | About -0.7: those functions fell from 5.8 / 6.3 / 5.9% of a profile to 5.2 / 4.9 / 5.2% | Yes |
+| Prefetches into the second-level cache only | None: the stall moves to the first use | No |
+| The program's code in huge pages | -1.7 ± 1.0 and -1.0 ± 0.7; the pipeline's threads -1.2 ± 1.2 | No |
+| Stages in every turn of at least two events | +1.1 and -2.1, each ± 2 | No |
+| While 24 commits wait, only outcomes wake the loop, or a timeout of 1.5 ms. Sleeps fall from 0.7 to 0.36 per write | -7.3 ± 1.8 | No |
+| The same, except while a block waits for its client | -5.6 ± 1.0 | No |
+
+**Huge pages** were measured with an anonymous copy. `MADV_COLLAPSE` gives them for the file itself, which keeps the symbols, if the linker aligns the segments to 2 MiB. But that removes 9 of the 28 bits of the program's
+address randomization, also on kernels that then refuse the pages.
+
+**Waking only for outcomes** is the largest lever that is left, and it adds no capacity, because a saturated loop does not sleep. Every request waits for the next batch's outcomes, which by arithmetic is 0.55 ms on average and doubles a read's latency.
+The west's p99 has no margin for that. Its latency was not measured, because this machine's noise is larger. A longer batch interval trades at the same rate and delays no plain read.
+
+Not built, by their share of the profile: a cached encoding of each request's catalog reads (0.5 us), prefetching the second statement's row (under 1 us, less the cost of encoding its key twice), and a duplicate key that unwinds once instead of twice (0.4 us).

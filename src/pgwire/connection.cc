@@ -1,5 +1,6 @@
 #include "pgwire/connection.h"
 
+#include <span>
 #include <system_error>
 #include <utility>
 
@@ -146,6 +147,7 @@ void Connection::process_input() {
     } else {
       stream_.prefetch_state(TlsDirection::input);
       reader_.prefetch_buffer();
+      session_->prefetch_statements();
     }
     session_->prefetch_state();
     channel_.reserve_output();
@@ -157,7 +159,8 @@ void Connection::process_input() {
                                    (!dispatcher_ || process_commands());
     // Even a connection that is being terminated completes its commit, and reports it.
     if (dispatcher_ && dispatcher_->has_detached_message()) {
-      session_->submit_detached_commit([this] { start_fiber(); });
+      session_->submit_detached_commit([this] { start_fiber(); },
+                                       std::as_bytes(std::span(this, 1)));
       return;
     }
     if (is_open && prepare_for_idle()) {

@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "common/assert.h"
+#include "common/prefetch.h"
 #include "runtime/fiber.h"
 #include "runtime/thread_name.h"
 
@@ -24,6 +25,7 @@ constexpr int short_work_weight = 8;
 // Smaller turns would gain less than the switches between their fibers cost.
 constexpr std::size_t min_staged_work_count = 8;
 constexpr std::size_t stage_batch_size = 16;
+constexpr std::size_t prefetched_handler_size = 128;
 
 thread_local EpollLoop* current_loop = nullptr;
 
@@ -246,6 +248,10 @@ void EpollLoop::run_loop() {
   while (true) {
     const bool was_idle = sleep_for_wake_interval();
     const int event_count = wait_for_events(events);
+    // Their misses overlap with each other, and with the work until each one's call.
+    for (int index = 0; index < event_count; ++index) {
+      prefetch_bytes(events[index].data.ptr, prefetched_handler_size);
+    }
     if (was_idle) {
       last_wake_time_ = SystemClock().get_monotonic_time();
     }

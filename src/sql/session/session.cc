@@ -165,6 +165,9 @@ Session::~Session() {
 void Session::prefetch_state() const {
   add_fiber_working_set(state_.get(), sizeof(State));
   add_fiber_working_set(record_, sizeof(SessionRecord));
+}
+
+void Session::prefetch_statements() const {
   prefetch_bytes(statement_table_, statement_table_size_);
 }
 

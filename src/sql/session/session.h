@@ -88,6 +88,8 @@ class Session {
 
   // Call when a fiber starts to serve the session. See add_fiber_working_set().
   void prefetch_state() const;
+  // Call it too before a request.
+  void prefetch_statements() const;
 
   // Call before each message. Returns true if a restart would begin with this message.
   [[nodiscard]] bool begin_message();
@@ -125,7 +127,7 @@ class Session {
   // `continuation` starts, finish_detached_commit() completes the message, and throws as it would.
   void allow_detached_commits();
   [[nodiscard]] bool has_detached_commit() const;
-  void submit_detached_commit(Task continuation);
+  void submit_detached_commit(Task continuation, std::span<const std::byte> working_set);
   void finish_detached_commit(bool ends_query);
 
   // See SessionTransaction. Call the first for every SqlError of the methods above, and the second
@@ -161,7 +163,7 @@ class Session {
   friend class CompiledRequest;
 
   std::unique_ptr<State> state_;
-  // Only for prefetch_state(). The table of prepared statements may have moved.
+  // Only for the prefetches. The table of prepared statements may have moved.
   const void* record_ = nullptr;
   const void* statement_table_ = nullptr;
   std::size_t statement_table_size_ = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "common/prefetch.h"
 #include "runtime/fiber.h"
 #include "transaction/transaction_services.h"
 
@@ -17,6 +18,7 @@ struct DetachedCommit::Submission {
   Executor* executor = nullptr;
   // Only for the executor's thread. Null after the commit's destruction.
   DetachedCommit* commit = nullptr;
+  std::span<const std::byte> working_set;
   // Neither is set after an interruption.
   SequenceNumber commit_sequence_number;
   std::unique_ptr<Outcome> rejection;
@@ -39,12 +41,14 @@ void DetachedCommit::assign_write_set(TransactionServices& services, WriteSet wr
   start_time_ = start_time;
 }
 
-void DetachedCommit::submit_write_set(const TransactionClient& client, Task continuation) {
+void DetachedCommit::submit_write_set(const TransactionClient& client, Task continuation,
+                                      std::span<const std::byte> working_set) {
   QUORATE_ASSERT(is_pending() && !submission_, "a detached commit is submitted twice");
   Executor& executor = get_fiber_executor(*get_current_fiber());
   submission_ = std::make_shared<Submission>();
   submission_->executor = &executor;
   submission_->commit = this;
+  submission_->working_set = working_set;
   client_ = &client;
   continuation_ = std::move(continuation);
   wait_index_ = add_polled_wait(*this, outcome_grace_period, executor);
@@ -66,6 +70,7 @@ void DetachedCommit::deliver_outcome(std::shared_ptr<Submission> submission, Out
   Executor& executor = *submission->executor;
   executor.post([submission = std::move(submission)] {
     if (submission->commit != nullptr) {
+      prefetch_bytes(submission->working_set.data(), submission->working_set.size());
       submission->commit->end_wait();
     }
   });

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 
 #include "common/executor.h"
 #include "replication/submission.h"
@@ -30,7 +31,9 @@ class DetachedCommit final : private PolledWait {
 
   // `continuation` runs as a task of the current fiber's executor once the outcome is known, or
   // once `client` is interrupted after outcome_grace_period. It must lead to finish_commit().
-  void submit_write_set(const TransactionClient& client, Task continuation);
+  // `working_set` is prefetched before it.
+  void submit_write_set(const TransactionClient& client, Task continuation,
+                        std::span<const std::byte> working_set);
   // Returns the commit's sequence number. Throws ConflictError if it is known not to have committed
   // and another attempt may, and otherwise what Transaction::commit() would.
   [[nodiscard]] SequenceNumber finish_commit();

@@ -15,10 +15,10 @@ bool Session::has_detached_commit() const {
   return state_->detached_commit.is_pending();
 }
 
-void Session::submit_detached_commit(Task continuation) {
+void Session::submit_detached_commit(Task continuation, std::span<const std::byte> working_set) {
   SessionState& session = *state_;
   QUORATE_ASSERT(session.can_restart(), "a detached commit could not run again after a rejection");
-  session.detached_commit.submit_write_set(session.monitor, std::move(continuation));
+  session.detached_commit.submit_write_set(session.monitor, std::move(continuation), working_set);
   session.monitor.begin_detached_wait();
 }
 
