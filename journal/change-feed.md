@@ -61,7 +61,15 @@ At first a slot pinned nothing, because the log is kept up to a size anyway. But
 
 Wrong guess: that a slot needs the log only from its confirmed position. A staged commit's records precede its entry, and a consumer can confirm the commits between them.
 Debezium also takes a stored LSN below `restart_lsn` as lost, which such a change has. So a slot has a restart position after all. The undecided fragments are rows, so a snapshot shows
-the earliest one. A confirmation stores that bound, and a later one that has reached the snapshot makes it the restart position. It thus trails a lagging consumer by up to that lag again.
+the earliest one. At first, a confirmation stored that bound, and a later one that had reached the snapshot made it the restart position.
+
+Independent testing (a model) lost a slot that way. The position trailed a lagging consumer by its whole backlog, exceeded the limit, and the fallback to the confirmed position
+evicted the fragments of the next commit, while `wal_status` still said `reserved`. A staged commit now leaves a row that names its first record, so the position is exact at any lag.
+Reading the log from the restart position, as PostgreSQL does, would make each confirmation of a lagging consumer read its backlog again. The rows expire after a year: removing
+those that all slots have passed would race with the creation of a slot. `safe_wal_size` also assumed entries of equal size, and showed 505 of 512 MiB just before a loss. It now uses the eviction's count.
+
+The sender read statuses only between commits. pgJDBC blocks in its write of a status, so both sides stopped within a large transaction, and a paused consumer never timed out.
+A blocked write now reads them.
 
 The limit is lowered to what leaves the disk's reserve, so one rule covers both. Admission counts that log as free space.
 The default is half of the disk: without a limit, a forgotten slot would take the room of sorts and snapshots.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -22,6 +23,9 @@ class ByteStream {
   virtual void wait_until_readable() = 0;
   // Suspends the fiber while the socket is full.
   virtual void write_all(std::string_view bytes) = 0;
+  // write_all() calls `handler`, unless it is empty, before each such suspension. One lasts until
+  // input arrives, or for a few seconds at most. `handler` may read, suspend and throw.
+  virtual void set_blocked_write_handler(const std::function<void()>& /*handler*/) {}
 
   [[nodiscard]] virtual bool can_start_tls() const = 0;
   // Later reads perform the handshake.

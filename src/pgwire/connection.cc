@@ -82,6 +82,7 @@ void Connection::schedule_liveness_check() {
       connection->terminate(SqlError(SqlState::connection_failure, "connection to client lost"));
     } else {
       connection->schedule_liveness_check();
+      connection->stream_.poll_blocked_write();
     }
   });
 }

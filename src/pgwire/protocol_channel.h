@@ -50,6 +50,9 @@ class ProtocolChannel final : public sql::ClientChannel {
     has_begun_replication_ = true;
     send_copy_response('W', 0, sql::ValueFormat::text);
   }
+  void set_blocked_output_handler(const std::function<void()>& handler) override {
+    stream_.set_blocked_write_handler(handler);
+  }
   [[nodiscard]] bool has_copy_input() override { return reader_.has_input(); }
   void preview_binds(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;
   void preview_executions(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;

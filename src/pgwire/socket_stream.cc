@@ -267,7 +267,12 @@ void SocketStream::write_all(std::string_view bytes) {
     throw sql::ConnectionClosedError();
   }
   while (!bytes.empty()) {
-    const std::size_t byte_count = write_available(bytes);
+    std::size_t byte_count = write_available(bytes);
+    if (byte_count == 0 && blocked_write_handler_ != nullptr) [[unlikely]] {
+      (*blocked_write_handler_)();
+      // The socket's edge may have passed while the handler was suspended.
+      byte_count = write_available(bytes);
+    }
     if (byte_count == 0) {
       const WaitScope wait(WaitEvent::client_write);
       wait_for_event();
@@ -275,6 +280,16 @@ void SocketStream::write_all(std::string_view bytes) {
     bytes.remove_prefix(byte_count);
   }
   is_output_broken_ = false;
+}
+
+void SocketStream::set_blocked_write_handler(const std::function<void()>& handler) {
+  blocked_write_handler_ = handler ? std::make_unique<std::function<void()>>(handler) : nullptr;
+}
+
+void SocketStream::poll_blocked_write() {
+  if (blocked_write_handler_ != nullptr) {
+    handle_events(0);
+  }
 }
 
 void SocketStream::wait_until_readable() {

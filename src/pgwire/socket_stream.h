@@ -38,6 +38,7 @@ class SocketStream final : public ByteStream {
   std::size_t read_available(std::span<char> buffer) override;
   void wait_until_readable() override;
   void write_all(std::string_view bytes) override;
+  void set_blocked_write_handler(const std::function<void()>& handler) override;
   [[nodiscard]] bool can_start_tls() const override;
   void start_tls() override;
   [[nodiscard]] bool is_encrypted() const override { return tls_ != nullptr; }
@@ -54,6 +55,8 @@ class SocketStream final : public ByteStream {
   }
   // Records epoll's `events` and resumes a waiting fiber.
   void handle_events(std::uint32_t events);
+  // Call every few seconds, for the handler of a blocked write.
+  void poll_blocked_write();
   // Whether later reads ask for the kernel's receive time, which needs SO_TIMESTAMP.
   void set_timestamping(bool is_enabled) { is_timestamping_ = is_enabled; }
   // When the last byte that was read arrived, if that read had timestamping.
@@ -102,6 +105,8 @@ class SocketStream final : public ByteStream {
   TlsWorkingSet tls_working_set_;
   const TlsContextSource& get_tls_context_;
   LoginQueue& login_queue_;
+  // Null for most connections.
+  std::unique_ptr<std::function<void()>> blocked_write_handler_;
 };
 
 }  // namespace quorate::pgwire

@@ -430,9 +430,12 @@ sql::LogStatus Node::get_log_status() const {
   const EvictionPlan plan = plan_eviction(
       {choose_log_retention(node_.settings.log_retention_size, storage_size)}, std::nullopt, usage);
   return {get_history_id(replica_->get_status().view), log.get_base_position().sequence_number,
-          usage.log_size,
           std::max(plan.retention_byte_count,
-                   choose_slot_retention(node_.settings.max_slot_retention_size, usage))};
+                   choose_slot_retention(node_.settings.max_slot_retention_size, usage)),
+          [&log](SequenceNumber position) {
+            const std::uint64_t size = log.get_size();
+            return size - std::min(size, log.get_evictable_size(position + 1));
+          }};
 }
 
 // Eviction begins before the node is synced, so this uses neither a transaction nor the replica.

@@ -14,6 +14,8 @@ namespace quorate {
 namespace {
 
 constexpr Duration reply_timeout = std::chrono::seconds(2);
+// Such a reply has a few megabytes, and may cross a slow link.
+constexpr Duration log_records_timeout = std::chrono::seconds(30);
 
 struct CallMessage {
   bool is_reply = false;
@@ -114,7 +116,9 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
       replica_.send_direct_message(node, encode(*message));
     }
     lock.unlock();
-    std::ignore = call.completion.wait_for(reply_timeout);
+    const bool reads_log =
+        std::holds_alternative<sql::ReadLogRecordsRequest>(decode<sql::PeerRequest>(request));
+    std::ignore = call.completion.wait_for(reads_log ? log_records_timeout : reply_timeout);
     lock.lock();
     pending_calls_.erase(call_id);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "common/identifiers.h"
 
@@ -12,9 +13,10 @@ struct LogStatus {
   std::uint64_t history_id = 0;
   // The log has the entries after this one.
   SequenceNumber base_sequence_number;
-  std::uint64_t size = 0;
   // Beyond this size, the oldest entries are evicted.
   std::uint64_t retention_size = 0;
+  // The bytes that keeping the entries after that one takes. Empty in a status from a peer.
+  std::function<std::uint64_t(SequenceNumber)> get_required_size;
 };
 
 }  // namespace quorate::sql

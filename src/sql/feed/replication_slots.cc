@@ -4,6 +4,7 @@
 #include "locking/lock_queues.h"
 #include "sql/feed/wire_fields.h"
 #include "storage/staged_mutations.h"
+#include "transaction/commit/staged_change_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -28,17 +29,16 @@ void validate_slot_name(std::string_view name) {
 }  // namespace
 
 // A staged commit sends its rows before its change records, so its first fragment precedes them.
-RestartPosition find_restart_position(Transaction& transaction) {
-  const SequenceNumber snapshot_entry = transaction.get_snapshot_sequence_number();
-  RestartPosition position{snapshot_entry, snapshot_entry};
+SequenceNumber find_restart_entry(Transaction& transaction) {
+  SequenceNumber entry = transaction.get_snapshot_sequence_number();
   // fragment_key_prefix and the 16 digits of a stage_id.
   constexpr std::size_t stage_prefix_size = 17;
   for (std::string begin(1, fragment_key_prefix);;) {
     Cursor cursor = transaction.scan({begin}, ScanDirection::forward, {ReadIntent::uncertified});
     if (!cursor.next()) {
-      return position;
+      return entry;
     }
-    position.restart_entry = std::min(position.restart_entry, cursor.get_sequence_number() - 1);
+    entry = std::min(entry, cursor.get_sequence_number() - 1);
     begin = get_prefix_end(cursor.get_key().substr(0, stage_prefix_size));
   }
 }
@@ -82,17 +82,17 @@ std::map<std::string, std::int32_t> list_slot_users(TransactionManager& manager,
   return users;
 }
 
-std::optional<std::uint64_t> estimate_required_size(const ReplicationSlot& slot,
-                                                    const LogStatus& log,
-                                                    const TransactionManager& manager) {
-  if (slot.history_id != log.history_id || slot.confirmed_entry < log.base_sequence_number) {
-    return std::nullopt;
+SequenceNumber find_required_position(Transaction& transaction, const ReplicationSlot& slot) {
+  const std::string begin = make_staged_change_key(slot.restart_entry);
+  const std::string end = make_staged_change_key(slot.confirmed_entry + 1);
+  for (Cursor cursor = transaction.scan({begin, std::max(begin, end)}, ScanDirection::forward,
+                                        {ReadIntent::uncertified});
+       cursor.next();) {
+    if (cursor.get_sequence_number() > slot.confirmed_entry) {
+      return read_staged_change_entry(cursor.get_key()) - 1;
+    }
   }
-  const SequenceNumber applied =
-      std::max(manager.get_applied_sequence_number(), slot.confirmed_entry + 1);
-  return static_cast<std::uint64_t>(static_cast<double>(log.size) *
-                                    static_cast<double>(applied - slot.confirmed_entry) /
-                                    static_cast<double>(applied - log.base_sequence_number));
+  return slot.confirmed_entry;
 }
 
 AcquiredSlot::AcquiredSlot(TransactionManager& manager, std::string_view name,
@@ -184,10 +184,9 @@ void AcquiredSlot::confirm_entry(SequenceNumber entry) {
   commit_edit(nullptr, [&](Transaction& transaction) {
     ReplicationSlot stored = read_slot(transaction, slot_.name).value_or(ReplicationSlot{});
     if (stored.id == slot_.id && std::exchange(stored.confirmed_entry, entry) < entry) {
-      if (entry >= stored.next_restart.snapshot_entry) {
-        stored.restart_entry = std::max(stored.restart_entry, stored.next_restart.restart_entry);
-        stored.next_restart = find_restart_position(transaction);
-      }
+      stored.restart_entry = std::max(
+          stored.restart_entry,
+          std::min(find_restart_entry(transaction), find_required_position(transaction, stored)));
       transaction.put(key_, encode(stored));
     }
   });

@@ -14,14 +14,8 @@ inline constexpr std::size_t max_replication_slot_count = 256;
 // The other one is pgoutput.
 inline constexpr std::string_view test_decoding_plugin = "test_decoding";
 
-// No commit after snapshot_entry has a change in restart_entry or before it.
-struct RestartPosition {
-  SequenceNumber snapshot_entry;
-  SequenceNumber restart_entry;
-};
-
-// For the snapshot of `transaction`.
-[[nodiscard]] RestartPosition find_restart_position(Transaction& transaction);
+// No commit after the snapshot of `transaction` has a change in the returned entry or before it.
+[[nodiscard]] SequenceNumber find_restart_entry(Transaction& transaction);
 
 struct ReplicationSlot {
   std::string name;
@@ -37,12 +31,10 @@ struct ReplicationSlot {
   // The commits after confirmed_entry have no change in this entry or before it. A staged commit
   // has its changes in earlier entries than its own.
   SequenceNumber restart_entry;
-  // Becomes restart_entry once confirmed_entry has reached its snapshot_entry.
-  RestartPosition next_restart;
 
   void serialize(auto& archive) {
     archive(name, database_oid, id, history_id, confirmed_entry, is_temporary, plugin,
-            restart_entry, next_restart.snapshot_entry, next_restart.restart_entry);
+            restart_entry);
   }
 };
 
@@ -56,10 +48,10 @@ struct ReplicationSlot {
 // By name, the process ID of each slot's user. Waits for a barrier.
 [[nodiscard]] std::map<std::string, std::int32_t> list_slot_users(TransactionManager& manager,
                                                                   TransactionClient* client);
-// The bytes of this node's log that the slot needs, by the mean size of an entry. Nullopt if the
-// node cannot serve the slot.
-[[nodiscard]] std::optional<std::uint64_t> estimate_required_size(
-    const ReplicationSlot& slot, const LogStatus& log, const TransactionManager& manager);
+// The slot is lost without the entries after the returned one. Unlike restart_entry, that ignores
+// the transactions that have not committed in the snapshot of `transaction`.
+[[nodiscard]] SequenceNumber find_required_position(Transaction& transaction,
+                                                    const ReplicationSlot& slot);
 
 // A slot that no other session of the cluster can use. Its changes are transactions of their own.
 // Methods wait, and throw SqlError. Not thread-safe.

@@ -73,6 +73,9 @@ class ClientChannel {
   virtual void end_copy_out() = 0;
   // For a replication stream. send_copy_data() and end_copy_out() apply to it too.
   virtual void begin_copy_both() { throw_unsupported("replication on this connection"); }
+  // While output waits for the client, `handler` runs when input arrives, and every few seconds. It
+  // may read and throw, but not send. An empty one ends that.
+  virtual void set_blocked_output_handler(const std::function<void()>& /*handler*/) {}
   // Whether read_copy_data() would find a message without waiting.
   [[nodiscard]] virtual bool has_copy_input() { return true; }
   virtual void flush_output() {}

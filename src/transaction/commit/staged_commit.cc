@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "transaction/commit/staged_change_keys.h"
 #include "transaction/errors.h"
 #include "transaction/workspace/log_record.h"
 
@@ -186,6 +187,13 @@ WriteSet StagedCommit::make_write_set(SequenceNumber valid_sequence_number) cons
   }
   staged.log_record_entries = log_record_entries_;
   staged.log_record_kinds = log_record_kinds_;
+  if ((log_record_kinds_ & get_kind_bit(LogRecordKind::change)) != 0 &&
+      !log_record_entries_.empty()) {
+    append_mutation(staged.discards, {MutationKind::put,
+                                      make_staged_change_key(std::ranges::min(log_record_entries_)),
+                                      {},
+                                      options_.expiry + staged_change_row_lifetime});
+  }
   WriteSet write_set{begin_read_set({valid_sequence_number, earliest_expiry}), encode(staged),
                      /*is_staged=*/true};
   if (write_set.mutations.size() > max_direct_mutations_size) {

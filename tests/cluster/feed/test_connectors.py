@@ -1,6 +1,8 @@
 """What Debezium sends, according to its source code. The program itself is not run."""
 
 import concurrent.futures
+import socket
+import struct
 import subprocess
 import threading
 from pathlib import Path
@@ -70,6 +72,29 @@ def test_jdbc_consumer_resumes_within_a_large_transaction_across_failovers(clust
             node.kill_process()
             cluster.find_sequencer()
             cluster.start_nodes()
+
+
+def test_blocked_stream_reads_statuses_and_ends_without_them(cluster):
+    """pgJDBC reads nothing while it sends a status. The test takes wal_sender_timeout, 60 s."""
+    node = cluster.nodes[0]
+    node.execute_sql(SCHEMA)
+    node.execute_sql("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')")
+    node.execute_sql("INSERT INTO items SELECT generate_series(1, 30000), repeat('x', 1000)")
+    address = node.get_connection_string(sslmode="disable")
+    with psycopg.connect(address, replication="database") as consumer:
+        consumer.pgconn.send_query(
+            b"START_REPLICATION SLOT slot LOGICAL 0/0 (proto_version '1', publication_names 'feed')"
+        )
+        assert consumer.pgconn.get_result().status == psycopg.pq.ExecStatus.COPY_BOTH
+        query = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"
+        wait_until(lambda: node.execute_sql(query), "the stream waits for its consumer")
+        with socket.fromfd(consumer.fileno(), socket.AF_INET, socket.SOCK_STREAM) as client:
+            client.settimeout(50)
+            client.sendall(struct.pack("!cIc33x", b"d", 38, b"r") * 600_000)
+        query = "SELECT 1 FROM pg_replication_slots WHERE active"
+        assert node.execute_sql(query)
+        wait_until(lambda: not node.execute_sql(query), "the slot is free", timeout=180)
+        consumer.close()
 
 
 @pytest.mark.parametrize("imports_snapshot", [False, True])

@@ -5,10 +5,11 @@ import os
 
 import psycopg
 import pytest
-from change_feed import FeedConsumer, get_current_lsn
+from change_feed import FeedConsumer, format_lsn, get_current_lsn
 from cluster import wait_until
 
 MEBIBYTE = 1 << 20
+LSNS_PER_ENTRY = 1 << 16
 
 
 def start_node(create_cluster, max_slot_retention_size):
@@ -73,24 +74,72 @@ def test_slot_retains_its_log_across_restarts_until_it_exceeds_the_limit(create_
     wait_until(has_log_shrunk, "the log shrinks")
 
 
-@pytest.mark.resource_intensive
-def test_slot_retains_the_changes_that_precede_its_confirmed_position(create_cluster):
-    cluster, node = start_node(create_cluster, "1GiB")
-    node.execute_sql("ALTER TABLE items ADD note text")
-    node.execute_sql("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')")
-    # Its change records fill more than a segment of the log before its commit.
-    row_count = 100_000
-    insertion = f"INSERT INTO items SELECT generate_series(1, {row_count}), repeat('x', 1000)"
+LARGE_ROW_COUNT = 100_000
+
+
+def commit_large_transaction(node, confirms_meanwhile):
+    """Confirms a position between its change records, which exceed a segment, and its commit."""
+    insertion = f"INSERT INTO items SELECT generate_series(1, {LARGE_ROW_COUNT}), repeat('x', 1000)"
     advance = "SELECT pg_replication_slot_advance('slot', %s::pg_lsn)"
     with concurrent.futures.ThreadPoolExecutor() as executor, node.open_connection() as connection:
         future = executor.submit(node.execute_sql, insertion)
-        while not future.done():
+        while confirms_meanwhile and not future.done():
             [(lsn,)] = connection.execute("SELECT pg_current_wal_lsn()")
             if not connection.execute("SELECT 1 FROM items WHERE id = 1").fetchall():
                 connection.execute(advance, [lsn])
         future.result()
+    if not confirms_meanwhile:
+        address = node.get_connection_string()
+        with FeedConsumer(address, "slot", "feed") as consumer:
+            [commit] = consumer.read_commits(get_current_lsn(address))
+        wait_until(
+            lambda: not node.execute_sql("SELECT 1 FROM pg_replication_slots WHERE active"),
+            "the slot is free",
+        )
+        node.execute_sql(advance, [format_lsn(commit.end_lsn - LSNS_PER_ENTRY)])
+
+
+def start_node_with_slot(create_cluster, max_slot_retention_size):
+    cluster, node = start_node(create_cluster, max_slot_retention_size)
+    node.execute_sql("ALTER TABLE items ADD note text")
+    node.execute_sql("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')")
+    return cluster, node
+
+
+@pytest.mark.resource_intensive
+def test_lagging_slot_needs_only_the_changes_of_its_next_commit(create_cluster):
+    cluster, node = start_node_with_slot(create_cluster, "400MiB")
+    append_log(cluster, node, 132 * MEBIBYTE)
+    commit_large_transaction(node, confirms_meanwhile=False)
+    append_log(cluster, node, 132 * MEBIBYTE)
+    wait_until(lambda: get_first_retained_entry(node) > 1, "the confirmed log is evicted")
+    query = "SELECT wal_status, safe_wal_size < 200 << 20 FROM pg_replication_slots"
+    assert node.execute_sql(query) == [("reserved", True)]
+    assert len(consume_keys(node, "slot")) == LARGE_ROW_COUNT
+
+    append_log(cluster, node, 200 * MEBIBYTE)
+    wait_until(lambda: node.execute_sql(query) == [("lost", None)], "the slot is lost")
+
+
+@pytest.mark.resource_intensive
+def test_safe_size_counts_bytes_and_not_entries(create_cluster):
+    cluster, node = start_node(create_cluster, "200MiB")
+    node.execute_sql(
+        "DO $$BEGIN FOR n IN 1..2000 LOOP UPDATE padding SET payload = ''; COMMIT; END LOOP; END$$"
+    )
+    create_slot(node, "slot", key=1)
+    append_log(cluster, node, 120 * MEBIBYTE)
+    [(safe_size,)] = node.execute_sql("SELECT safe_wal_size FROM pg_replication_slots")
+    assert 0 < safe_size <= 80 * MEBIBYTE
+    assert 0.6 <= node.get_metrics()["quorate_slot_retention_ratio"] < 1
+
+
+@pytest.mark.resource_intensive
+def test_slot_retains_the_changes_that_precede_its_confirmed_position(create_cluster):
+    cluster, node = start_node_with_slot(create_cluster, "1GiB")
+    commit_large_transaction(node, confirms_meanwhile=True)
     append_log(cluster, node, 68 * MEBIBYTE)
-    assert len(consume_keys(node, "slot")) == row_count
+    assert len(consume_keys(node, "slot")) == LARGE_ROW_COUNT
 
     def has_log_shrunk():
         node.execute_sql("SELECT pg_replication_slot_advance('slot', pg_current_wal_lsn())")

@@ -52,7 +52,7 @@ struct EngineOptions {
   // Applies to clients' sessions, and not to what the node runs for other nodes or for itself.
   bool is_read_only = false;
   // Sends an encoded PeerRequest to all other nodes, or to the one with that index unless it is
-  // this node. Suspends the fiber until all have answered, or for 2 s.
+  // this node. Suspends the fiber until all have answered, or for 2 s (30 s for log records).
   std::function<std::vector<PeerReply>(const std::string& request,
                                        std::optional<std::int32_t> node_index)>
       call_peers = [](const auto&, auto) { return std::vector<PeerReply>(); };

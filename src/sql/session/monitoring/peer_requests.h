@@ -69,7 +69,9 @@ struct ListAccessCountsRequest {
 
 // The reply is a PeerLogStatus.
 struct LogStatusRequest {
-  void serialize(auto& /*archive*/) {}
+  std::vector<SequenceNumber> positions;
+
+  void serialize(auto& archive) { archive(positions); }
 };
 
 // The reply has the log records of the first entries in that range; see peer_log.cc.

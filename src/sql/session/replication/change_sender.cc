@@ -49,15 +49,21 @@ class ChangeSender {
 
   void run_stream() {
     session_.channel.begin_copy_both();
-    while (read_replies()) {
+    session_.channel.set_blocked_output_handler([this] { handle_blocked_output(); });
+    const absl::Cleanup remove_handler = [this] {
+      session_.channel.set_blocked_output_handler({});
+    };
+    while (answer_replies()) {
       const SequenceNumber applied = manager_.get_applied_sequence_number();
       const bool is_idle = follower_.get_position() >= applied;
       send_time_ = convert_to_timestamp(SystemClock().get_wall_time());
       while (const OrderedCommit* commit = follower_.find_next_commit(applied)) {
+        encoded_entry_ = commit->sequence_number - 1;
         encoder_->encode_commit(*commit, follower_);
       }
+      encoded_entry_ = follower_.get_position();
       if (SystemClock().get_monotonic_time() >= maintenance_time_ + maintenance_interval) {
-        if (!read_replies()) {
+        if (!answer_replies()) {
           return;
         }
         maintain_stream();
@@ -79,12 +85,40 @@ class ChangeSender {
     announced_entry_ = std::max(announced_entry_, get_last_entry(lsn));
   }
 
-  // Returns false once the client has ended the stream.
-  bool read_replies() {
-    while (session_.channel.has_copy_input()) {
+  // A client may stop reading until its own messages have been received.
+  void handle_blocked_output() {
+    read_replies();
+    // Within a large commit, no request for a reply is sent, so a client that reads is alive.
+    if (const std::uint64_t position = session_.channel.get_flushed_position();
+        std::exchange(blocked_position_, position) != position) {
+      reply_time_ = SystemClock().get_monotonic_time();
+    }
+    require_recent_reply();
+  }
+
+  void require_recent_reply() const {
+    if (SystemClock().get_monotonic_time() >= reply_time_ + reply_timeout) {
+      throw SqlError(
+          SqlState::connection_failure,
+          "terminating the replication stream because the client has sent no status for 60 s");
+    }
+  }
+
+  // Call between commits. Returns false once the client has ended the stream.
+  bool answer_replies() {
+    read_replies();
+    if (std::exchange(is_keepalive_requested_, false)) {
+      send_keepalive(/*requests_reply=*/false);
+    }
+    return !has_client_ended_;
+  }
+
+  void read_replies() {
+    while (!has_client_ended_ && session_.channel.has_copy_input()) {
       const std::optional<std::string_view> data = session_.channel.read_copy_data();
       if (!data) {
-        return false;
+        has_client_ended_ = true;
+        return;
       }
       constexpr std::size_t status_size = 34;
       if (data->starts_with('h')) {
@@ -99,14 +133,11 @@ class ChangeSender {
       }
       progress_.reply_time = read_field<std::int64_t>(fields);
       const SequenceNumber flushed = get_last_entry(progress_.reported_lsns[1]);
-      confirmed_entry_ = std::max(confirmed_entry_, std::min(flushed, follower_.get_position()));
+      confirmed_entry_ = std::max(confirmed_entry_, std::min(flushed, encoded_entry_));
       reply_time_ = SystemClock().get_monotonic_time();
-      if ((*data)[status_size - 1] != 0) {
-        send_keepalive(/*requests_reply=*/false);
-      }
+      is_keepalive_requested_ |= (*data)[status_size - 1] != 0;
       yield_if_time_slice_expired();
     }
-    return true;
   }
 
   void send_keepalive(bool requests_reply) {
@@ -123,11 +154,7 @@ class ChangeSender {
     session_.monitor.begin_work();
     session_.monitor.throw_if_interrupted();
     require_valid_stream();
-    if (maintenance_time_ >= reply_time_ + reply_timeout) {
-      throw SqlError(
-          SqlState::connection_failure,
-          "terminating the replication stream because the client has sent no status for 60 s");
-    }
+    require_recent_reply();
     if (const bool is_due = maintenance_time_ >= request_time_ + reply_request_interval;
         is_due || announced_entry_ < follower_.get_position()) {
       request_time_ = is_due ? maintenance_time_ : request_time_;
@@ -183,7 +210,13 @@ class ChangeSender {
   std::int64_t send_time_ = 0;
   // The client knows that it has received the commits through this one.
   SequenceNumber announced_entry_;
+  // No commit through this one has messages left to encode.
+  SequenceNumber encoded_entry_ = follower_.get_position();
   SequenceNumber confirmed_entry_;
+  // The flushed position at the last call of handle_blocked_output().
+  std::uint64_t blocked_position_ = 0;
+  bool has_client_ended_ = false;
+  bool is_keepalive_requested_ = false;
   // A fiber runs commit_confirmation().
   bool is_confirming_ = false;
   // The entry after the slot's confirmed one is the commit of that confirmation.

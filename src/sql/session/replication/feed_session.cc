@@ -75,7 +75,7 @@ void FeedSession::create_slot(const std::string& name, std::string_view plugin, 
   // It must not follow the slot's own snapshot.
   const SequenceNumber restart_entry = [&] {
     Transaction transaction = engine.transaction_manager.begin({.client = &session.monitor});
-    return find_restart_position(transaction).restart_entry;
+    return find_restart_entry(transaction);
   }();
   slot->create_slot({.database_oid = database_oid,
                      .history_id = engine.options.get_log_status().history_id,

@@ -24,34 +24,48 @@ void emit_cells(RowConsumer emit_row, std::initializer_list<Cell> cells) {
   emit_row(row);
 }
 
-// The bytes by which `log` can grow before it evicts what the slot needs. Nullopt if it lacks that.
-std::optional<std::uint64_t> estimate_safe_size(const ReplicationSlot& slot, const LogStatus& log,
-                                                const TransactionManager& manager) {
-  const std::optional<std::uint64_t> size = estimate_required_size(slot, log, manager);
-  return size ? std::optional(log.retention_size - std::min(*size, log.retention_size))
-              : std::nullopt;
+LogStatusRequest list_required_positions(Transaction& transaction,
+                                         std::span<const ReplicationSlot> slots) {
+  LogStatusRequest request;
+  for (const ReplicationSlot& slot : slots) {
+    request.positions.push_back(find_required_position(transaction, slot));
+  }
+  return request;
+}
+
+// The bytes by which the node's log can grow before it evicts what the slot needs. Nullopt if it
+// lacks that. `index` is that of the slot's position in the request.
+std::optional<std::uint64_t> get_safe_size(const PeerLogStatus& node, const ReplicationSlot& slot,
+                                           std::size_t index) {
+  const std::optional<std::uint64_t> size = node.required_sizes.at(index);
+  return size && slot.history_id == node.log.history_id
+             ? std::optional(node.log.retention_size - std::min(*size, node.log.retention_size))
+             : std::nullopt;
 }
 
 void list_slots(StatementContext& context, RowConsumer emit_row) {
   Engine::State& engine = context.evaluation->get_service<StatementEnvironment>().get_engine();
   TransactionManager& manager = engine.transaction_manager;
   const auto users = list_slot_users(manager, context.transaction->get_client());
-  const LogStatus log = engine.options.get_log_status();
   Transaction latest = manager.begin();
+  const std::vector<ReplicationSlot> slots = read_slots(latest);
+  const LogStatusRequest request = list_required_positions(latest, slots);
+  const PeerLogStatus own_status = get_own_log_status(engine, request);
   std::optional<std::vector<PeerLogStatus>> peers;
-  for (const ReplicationSlot& slot : read_slots(latest)) {
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    const ReplicationSlot& slot = slots[index];
     const bool is_active = users.contains(slot.name);
     if (slot.is_temporary && !is_active) {
       continue;
     }
     const Database* database = context.catalog->find_database(slot.database_oid);
-    std::optional<std::uint64_t> safe_size = estimate_safe_size(slot, log, manager);
+    std::optional<std::uint64_t> safe_size = get_safe_size(own_status, slot, index);
     if (!safe_size) {
       if (!peers) {
-        peers = fetch_peer_log_statuses(engine);
+        peers = fetch_peer_log_statuses(engine, request);
       }
       for (const PeerLogStatus& peer : *peers) {
-        safe_size = std::max(safe_size, estimate_safe_size(slot, peer.log, manager));
+        safe_size = std::max(safe_size, get_safe_size(peer, slot, index));
       }
     }
     emit_cells(emit_row,
@@ -188,17 +202,17 @@ void add_feed_views(std::vector<Relation>& tables) {
 
 void collect_feed_statistics(Engine::State& engine, EngineStatistics& statistics) try {
   Transaction transaction = engine.transaction_manager.begin();
-  for (const ReplicationSlot& slot : read_slots(transaction)) {
-    if (!slot.is_temporary) {
-      const LogStatus log = engine.options.get_log_status();
-      const std::optional<std::uint64_t> size =
-          estimate_required_size(slot, log, engine.transaction_manager);
-      statistics.slot_retention_ratio =
-          std::max(statistics.slot_retention_ratio,
-                   size && *size < log.retention_size
-                       ? static_cast<double>(*size) / static_cast<double>(log.retention_size)
-                       : 1);
-    }
+  std::vector<ReplicationSlot> slots = read_slots(transaction);
+  std::erase_if(slots, [](const ReplicationSlot& slot) { return slot.is_temporary; });
+  const PeerLogStatus status =
+      get_own_log_status(engine, list_required_positions(transaction, slots));
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    const std::uint64_t safe_size = get_safe_size(status, slots[index], index).value_or(0);
+    statistics.slot_retention_ratio = std::max(
+        statistics.slot_retention_ratio,
+        safe_size > 0
+            ? 1 - static_cast<double>(safe_size) / static_cast<double>(status.log.retention_size)
+            : 1);
   }
   statistics.failed_subscription_count = count_failed_subscriptions(transaction);
 } catch (const TransactionError&) {

@@ -77,29 +77,41 @@ class PeerLogReader {
   explicit PeerLogReader(Engine::State& engine) : engine_(&engine) {}
 
   std::optional<OrderedTail> operator()(SequenceNumber after, SequenceNumber through) {
-    if (std::optional<OrderedTail> tail = node_index_ ? fetch_tail(after, through) : std::nullopt) {
+    std::string error;
+    if (auto tail = node_index_ ? fetch_tail(after, through, error) : std::nullopt) {
       return tail;
     }
-    for (const auto& [node_index, log] : fetch_peer_log_statuses(*engine_)) {
-      if (log.base_sequence_number > after) {
+    error.clear();
+    for (const PeerLogStatus& status : fetch_peer_log_statuses(*engine_, {})) {
+      if (status.log.base_sequence_number > after) {
         continue;
       }
-      node_index_ = node_index;
-      if (std::optional<OrderedTail> tail = fetch_tail(after, through)) {
+      node_index_ = status.node_index;
+      if (std::optional<OrderedTail> tail = fetch_tail(after, through, error)) {
         return tail;
       }
+    }
+    // The slot is intact.
+    if (!error.empty()) {
+      throw_sql_error(SqlState::connection_failure,
+                      "could not read the changes that the log of this node lacks: {}", error);
     }
     return std::nullopt;
   }
 
  private:
-  [[nodiscard]] std::optional<OrderedTail> fetch_tail(SequenceNumber after,
-                                                      SequenceNumber through) const {
+  // Assigns `error` if the node does not answer.
+  [[nodiscard]] std::optional<OrderedTail> fetch_tail(SequenceNumber after, SequenceNumber through,
+                                                      std::string& error) const {
     const PeerRequest request =
         ReadLogRecordsRequest{engine_->options.get_log_status().history_id, after, through};
     const std::vector<PeerReply> replies =
         engine_->options.call_peers(encode(request), node_index_);
-    if (replies.empty() || !replies[0].error.empty()) {
+    if (replies.empty()) {
+      return std::nullopt;
+    }
+    if (!replies[0].error.empty()) {
+      error = fmt::format("node {} {}", replies[0].node_name, replies[0].error);
       return std::nullopt;
     }
     auto reply = decode<LogRecordsReply>(replies[0].payload);
@@ -113,10 +125,22 @@ class PeerLogReader {
 
 }  // namespace
 
-std::vector<PeerLogStatus> fetch_peer_log_statuses(Engine::State& engine) {
+PeerLogStatus get_own_log_status(Engine::State& engine, const LogStatusRequest& request) {
+  PeerLogStatus status{engine.options.get_node_index(), engine.options.get_log_status()};
+  for (const SequenceNumber position : request.positions) {
+    status.required_sizes.push_back(position >= status.log.base_sequence_number &&
+                                            status.log.get_required_size
+                                        ? std::optional(status.log.get_required_size(position))
+                                        : std::nullopt);
+  }
+  return status;
+}
+
+std::vector<PeerLogStatus> fetch_peer_log_statuses(Engine::State& engine,
+                                                   const LogStatusRequest& request) {
   std::vector<PeerLogStatus> statuses;
   for (const PeerReply& reply :
-       engine.options.call_peers(encode(PeerRequest(LogStatusRequest{})), std::nullopt)) {
+       engine.options.call_peers(encode(PeerRequest(request)), std::nullopt)) {
     if (reply.error.empty()) {
       statuses.push_back(decode<PeerLogStatus>(reply.payload));
     }
@@ -128,8 +152,8 @@ LogFollower follow_changes(Engine::State& engine, SequenceNumber position) {
   return {engine.transaction_manager, LogRecordKind::change, position, PeerLogReader(engine)};
 }
 
-std::string serve_request(Engine::State& engine, const LogStatusRequest& /*request*/) {
-  return encode(PeerLogStatus{engine.options.get_node_index(), engine.options.get_log_status()});
+std::string serve_request(Engine::State& engine, const LogStatusRequest& request) {
+  return encode(get_own_log_status(engine, request));
 }
 
 // An applied entry is the same on every node of one history.

@@ -14,14 +14,20 @@ namespace quorate::sql {
 struct PeerLogStatus {
   std::int32_t node_index = 0;
   LogStatus log;
+  // For each position of the request. Nullopt if the log lacks the entry after it.
+  std::vector<std::optional<std::uint64_t>> required_sizes;
 
   void serialize(auto& archive) {
-    archive(node_index, log.history_id, log.base_sequence_number, log.size, log.retention_size);
+    archive(node_index, log.history_id, log.base_sequence_number, log.retention_size,
+            required_sizes);
   }
 };
 
+[[nodiscard]] PeerLogStatus get_own_log_status(Engine::State& engine,
+                                               const LogStatusRequest& request);
 // Of the other nodes that answer within 2 s.
-[[nodiscard]] std::vector<PeerLogStatus> fetch_peer_log_statuses(Engine::State& engine);
+[[nodiscard]] std::vector<PeerLogStatus> fetch_peer_log_statuses(Engine::State& engine,
+                                                                 const LogStatusRequest& request);
 
 // Follows the change records after `position`, in this node's log or else in another node's.
 [[nodiscard]] LogFollower follow_changes(Engine::State& engine, SequenceNumber position);
