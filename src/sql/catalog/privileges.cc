@@ -8,6 +8,7 @@
 #include "sql/catalog/temporary_schema.h"
 #include "sql/context/statement_context.h"
 #include "sql/types/sql_error.h"
+#include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
@@ -124,6 +125,12 @@ bool has_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
           reaches_role(catalog, role_oid, read_all_data_role_oid, true));
 }
 
+bool has_invoker_security(const Relation& view) {
+  const auto option = view.options.find("security_invoker");
+  return option != view.options.end() &&
+         parse_text_value(option->second, types::boolean, {}).get_bool();
+}
+
 bool is_row_security_active(const Catalog& catalog, Oid role_oid, const Relation& table) {
   if (!table.has_row_security) {
     return false;
@@ -155,6 +162,12 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schem
   if (!has_privilege(catalog, role_oid, schema, privilege)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for schema {}",
                     schema.name);
+  }
+}
+
+void require_schema_usage(const Catalog& catalog, Oid role_oid, const std::set<Oid>& schema_oids) {
+  for (const Oid oid : schema_oids) {
+    require_privilege(catalog, role_oid, catalog.get_schema(oid), Privilege::usage);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sql/catalog/catalog.h"
 
 namespace quorate::sql {
@@ -63,6 +65,8 @@ void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, 
                                  Privilege privilege);
 [[nodiscard]] bool has_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
                                  Privilege privilege);
+// Whether the view reads its relations as the current role, and not as its owner.
+[[nodiscard]] bool has_invoker_security(const Relation& view);
 // Whether the table's policies apply to the role.
 [[nodiscard]] bool is_row_security_active(const Catalog& catalog, Oid role_oid,
                                           const Relation& table);
@@ -76,6 +80,7 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& rel
                        Privilege privilege);
 void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
                        Privilege privilege);
+void require_schema_usage(const Catalog& catalog, Oid role_oid, const std::set<Oid>& schema_oids);
 // Throws 42501 unless the role has EXECUTE.
 void require_privilege(const Catalog& catalog, Oid role_oid, const Routine& routine);
 // Throws 42501 if the session user has left the role that SET ROLE selected, which may have

@@ -347,18 +347,23 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   for (const auto& [phase, command] : commands) {
     ddl.check_limits();
     const Relation& relation = ddl.catalog.get_relation(named->oid);
+    const bool resets_options = command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+    const bool changes_options =
+        resets_options || command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions;
     if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
       change_relation_owner(ddl, relation, *command->newowner);
-    } else if (relation.is_materialized_view() &&
-               (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
-                command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions)) {
+    } else if (relation.kind == RelationKind::view && changes_options) {
+      const NodeList options = get_list_items(*command->def);
+      ddl.editor.edit_relation(relation.oid, [&](Relation& view) {
+        apply_view_options(ddl, view, options, resets_options);
+      });
+    } else if (relation.is_materialized_view() && changes_options) {
       option_commands.push_back(command);
     } else if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
       throw_unsupported_command(*command, object_name);
     } else {
       require_relation_kind(relation, RelationKind::table);
-      if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
-          command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
+      if (changes_options) {
         option_commands.push_back(command);
       } else if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
         type_commands.push_back(command);

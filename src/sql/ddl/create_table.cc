@@ -307,6 +307,8 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
                    .allows_parameters = !options.parameters.empty(),
                    .source_text = ddl.source_text,
                    .variables = options.variables});
+  // WITH NO DATA does not execute the plan.
+  require_schema_usage(ddl.catalog, ddl.context.role_oid, plan->body->used_schema_oids);
   std::optional<Relation> table = ddl.make_relation(*into.rel, RelationKind::table, if_not_exists);
   if (!table) {
     return std::nullopt;

@@ -1,6 +1,7 @@
 #include "sql/ddl/definition_changes.h"
 
 #include "sql/analysis/bound_names.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/context/identity_scope.h"
 #include "sql/definitions/sql_printer.h"
@@ -14,6 +15,14 @@ ResolvedPtr analyze_definition(DdlContext& ddl, const Node& expression,
                                const ExpressionSite& site) {
   return analyze_standalone_expression(expression, site, ddl.context,
                                        make_definition_options(ddl.context, ddl.source_text));
+}
+
+QueryPtr analyze_stored_query(DdlContext& ddl, const Node& query, bool uses_version_3_types) {
+  AnalysisOptions options = make_definition_options(ddl.context, ddl.source_text);
+  options.uses_version_3_types = uses_version_3_types;
+  const AnalyzedStatement analyzed = analyze_statement(query, ddl.context, options);
+  require_schema_usage(ddl.catalog, ddl.context.role_oid, analyzed.used_schema_oids);
+  return analyzed.query;
 }
 
 bool is_immutable(const ResolvedExpression& expression, const Relation& table,

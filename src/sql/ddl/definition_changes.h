@@ -11,6 +11,10 @@ namespace quorate::sql {
 [[nodiscard]] ResolvedPtr analyze_definition(DdlContext& ddl, const Node& expression,
                                              const ExpressionSite& site);
 
+// The same for a query. Requires USAGE on the schemas that it names, which no execution checks.
+[[nodiscard]] QueryPtr analyze_stored_query(DdlContext& ddl, const Node& query,
+                                            bool uses_version_3_types = false);
+
 // Whether the expression can be stored in an index or a generated column.
 [[nodiscard]] bool is_immutable(const ResolvedExpression& expression, const Relation& table,
                                 StatementContext& context);

@@ -7,6 +7,7 @@
 #include "common/random.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/temporary_schema.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
@@ -81,9 +82,7 @@ std::optional<std::uint64_t> create_materialized_view(DdlContext& ddl,
   if (!is_plannable_statement(*statement.query)) {
     throw SqlError(SqlState::syntax_error, "SELECT ... INTO is not allowed here");
   }
-  const QueryPtr query = analyze_statement(*statement.query, ddl.context,
-                                           make_definition_options(ddl.context, ddl.source_text))
-                             .query;
+  const QueryPtr query = analyze_stored_query(ddl, *statement.query);
   require_materializable_query(ddl, *query);
   std::optional<Relation> view =
       ddl.make_relation(*into.rel, RelationKind::table, statement.if_not_exists != 0);

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/definition_text.h"
@@ -16,17 +17,7 @@ StoredDefinition make_policy_query(DdlContext& ddl, const Relation& table, Node*
   PgQuery__SelectStmt select = *node.select_stmt;
   select.where_clause = condition;
   node.select_stmt = &select;
-  const QueryPtr query =
-      analyze_statement(node, ddl.context, make_definition_options(ddl.context, ddl.source_text))
-          .query;
-  // No execution checks this.
-  for (const ObjectReference& object : collect_references(*query)) {
-    if (const Relation* relation = ddl.catalog.find_relation(object.oid)) {
-      require_privilege(ddl.catalog, ddl.context.role_oid,
-                        ddl.catalog.get_schema(relation->schema_oid), Privilege::usage);
-    }
-  }
-  return store_query(*query, ddl.context);
+  return store_query(*analyze_stored_query(ddl, node), ddl.context);
 }
 
 // `statement` is CREATE POLICY or ALTER POLICY.

@@ -71,6 +71,9 @@ void require_indexable_type(Type type, const StatementContext& context);
 // Assigns the OID and storage of `index`, adds it with its `constraint`, if any, and builds it.
 void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constraint> constraint);
 
+// views.cc
+void apply_view_options(const DdlContext& ddl, Relation& view, NodeList options, bool is_reset);
+
 // table_options.cc
 void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options);
 // Runs all SET and RESET `commands` of one statement, as one change of the row expiry.

@@ -2,10 +2,13 @@
 
 #include "sql/catalog/temporary_schema.h"
 #include "sql/context/identity_scope.h"
+#include "sql/ddl/definition_changes.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/planner/query_lowering.h"
+#include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,11 +50,10 @@ QueryPtr analyze_view_query(DdlContext& ddl, const Node& select, const Relation*
                                                         &Column::type, get_type)
                                           .in1 == old_view->columns.end();
   };
-  AnalysisOptions options = make_definition_options(ddl.context, ddl.source_text);
-  QueryPtr query = analyze_statement(select, ddl.context, options).query;
+  QueryPtr query = analyze_stored_query(ddl, select);
   // The text that created a view below cluster version 4 can still replace it.
-  options.uses_version_3_types = true;
-  return keeps_types(*query) ? query : analyze_statement(select, ddl.context, options).query;
+  return keeps_types(*query) ? query
+                             : analyze_stored_query(ddl, select, /*uses_version_3_types=*/true);
 }
 
 // Expands the query, so that a view which no statement could read is refused. Returns whether that
@@ -82,10 +84,41 @@ bool reads_temporary_relation(DdlContext& ddl, const Node& query) {
 
 }  // namespace
 
+void apply_view_options(const DdlContext& ddl, Relation& view, NodeList options, bool is_reset) {
+  std::set<std::string> names;
+  for (const Node* node : options) {
+    const PgQuery__DefElem& option = *node->def_elem;
+    const std::string name = option.defname;
+    if (is_reset) {
+      if (is_present(option.arg)) {
+        throw_sql_error(SqlState::syntax_error, "RESET must not include values for parameters");
+      }
+      view.options.erase(name);
+      continue;
+    }
+    if (name == "security_barrier" || name == "check_option") {
+      throw_unsupported(fmt::format("the view option {}", name));
+    }
+    if (name != "security_invoker" || *option.defnamespace != '\0' || !names.insert(name).second) {
+      throw_sql_error(SqlState::invalid_parameter_value,
+                      "parameter \"{}\" is unrecognized or repeated", name);
+    }
+    require_cluster_version(ddl, ClusterVersion::v6, "the option security_invoker");
+    const std::string text = is_present(option.arg) ? get_option_text(option) : "true";
+    try {
+      std::ignore = parse_text_value(text, types::boolean, {});
+    } catch (const SqlError& error) {
+      rethrow_if_interruption(error);
+      throw_sql_error(SqlState::invalid_parameter_value, "invalid value for option \"{}\": {}",
+                      name, text);
+    }
+    view.options[name] = text;
+  }
+}
+
 void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
-  if (statement.n_options > 0 ||
-      statement.with_check_option > PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION) {
-    throw_unsupported("a view with options");
+  if (statement.with_check_option > PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION) {
+    throw_unsupported("a view WITH CHECK OPTION");
   }
   if (!is_plannable_statement(*statement.query)) {
     throw_sql_error(SqlState::feature_not_supported, "views must not contain SELECT INTO");
@@ -108,6 +141,8 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
   Relation view =
       old_view != nullptr ? *old_view : *ddl.make_relation(range, RelationKind::view, false);
   view.columns.clear();
+  view.options.clear();
+  apply_view_options(ddl, view, QUORATE_NODES(statement, options), /*is_reset=*/false);
   const bool is_cyclic = expands_to_view(*query, view.oid, ddl);
   const std::vector<std::string> aliases = get_strings(QUORATE_NODES(statement, aliases));
   if (aliases.size() > query->column_count) {

@@ -13,8 +13,7 @@ namespace {
 // Rows are read under a storage identifier, which TRUNCATE or a swap of names replaces. So a
 // table's descriptor is validated whenever those rows are.
 void record_queried_tables(const PlanBody& body, Transaction& transaction) {
-  for (const auto& [relation, privilege, owner_oid, needs_schema_usage] :
-       body.required_privileges) {
+  for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
     if (relation->oid >= first_user_oid && !relation->sequence) {
       transaction.record_query_read(make_descriptor_key(relation->oid));
     }
@@ -42,11 +41,11 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
   CatalogReadRecorder recorder(context, catalog_reads_);
   // The role's name replaced "$user" in the search path that selected the plan.
   std::ignore = context.catalog->find_role(context.role_oid);
-  for (const auto& [relation, privilege, owner_oid, needs_schema_usage] :
-       body.required_privileges) {
+  require_schema_usage(*context.catalog, context.role_oid, body.used_schema_oids);
+  for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
     const Oid role_oid = owner_oid != 0 ? owner_oid : context.role_oid;
-    if (needs_schema_usage ||
-        !has_privilege(*context.catalog, role_oid, relation->access, privilege)) {
+    // The author of a view, a policy or a standard body has resolved its names.
+    if (!has_privilege(*context.catalog, role_oid, relation->access, privilege)) {
       require_privilege(*context.catalog, role_oid, *relation, privilege);
     }
     // A standard body reaches it without the search path.
@@ -57,10 +56,6 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
                      fmt::format("materialized view \"{}\" has not been populated", relation->name))
           .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
     }
-  }
-  for (const Oid oid : body.used_schema_oids) {
-    require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),
-                      Privilege::usage);
   }
   for (const Oid oid : body.inlined_routine_oids) {
     require_privilege(*context.catalog, context.role_oid, context.catalog->resolve_routine(oid));

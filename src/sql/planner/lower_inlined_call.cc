@@ -78,7 +78,6 @@ std::optional<LoweredQuery> QueryLowering::try_inline_function(const ResolvedFun
   // The body reads tables as the current role, also within a view.
   const ScopedAssignment views(open_views_, {});
   const ScopedAssignment current_role(reading_role_oid_, Oid{0});
-  const ScopedAssignment in_policy(is_in_policy_, false);
   const ScopedAssignment ranges(ranges_, {});
   const ScopedAssignment level(level_, nullptr);
   LoweredQuery query = lower_query(*statement->query);

@@ -77,7 +77,6 @@ ExpressionPtr QueryLowering::lower_policy_condition(const StoredDefinition& defi
     policy_table_oids_.push_back(row.relation->oid);
   }
   const ScopedAssignment ranges(ranges_, RangeTable{{query->from[0].range, row}});
-  const ScopedAssignment in_policy(is_in_policy_, true);
   const NestedLevel level(*this, *query);
   return lower_clause(query->where);
 }

@@ -20,8 +20,6 @@ struct RequiredPrivilege {
   Privilege privilege = Privilege::select;
   // The owner of the view that names the relation; zero for the current role.
   Oid role_oid = 0;
-  // False in a policy, whose author has resolved the name.
-  bool needs_schema_usage = true;
 
   friend bool operator==(const RequiredPrivilege&, const RequiredPrivilege&) = default;
 };

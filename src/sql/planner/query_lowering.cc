@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analysis/tree_traversal.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/constant_folding.h"
@@ -55,8 +56,8 @@ QueryLowering::OpenView::OpenView(QueryLowering& lowering, const Relation& view)
       query_(load_view_query(view, lowering.context_)),
       ranges_(lowering.ranges_, {}),
       level_(lowering.level_, nullptr),
-      reading_role_oid_(lowering.reading_role_oid_, view.access.owner),
-      is_in_policy_(lowering.is_in_policy_, false) {
+      reading_role_oid_(lowering.reading_role_oid_,
+                        has_invoker_security(view) ? 0 : view.access.owner) {
   check_stack_space();
   if (std::ranges::count(lowering.open_views_, &view) > 0) {
     throw_view_recursion(view);
@@ -248,7 +249,7 @@ Oid QueryLowering::get_reading_role() const {
 }
 
 void QueryLowering::require_privilege(const Relation& relation, Privilege privilege, Oid role_oid) {
-  const RequiredPrivilege requirement{&relation, privilege, role_oid, !is_in_policy_};
+  const RequiredPrivilege requirement{&relation, privilege, role_oid};
   if (std::ranges::count(body_.required_privileges, requirement) == 0) {
     body_.required_privileges.push_back(requirement);
   }

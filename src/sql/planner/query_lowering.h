@@ -55,7 +55,6 @@ class QueryLowering final : public ExpressionLowering {
     ScopedAssignment<RangeTable> ranges_;
     ScopedAssignment<QueryLevel*> level_;
     ScopedAssignment<Oid> reading_role_oid_;
-    ScopedAssignment<bool> is_in_policy_;
   };
 
   // A table, or an automatically updatable view of it.
@@ -236,8 +235,6 @@ class QueryLowering final : public ExpressionLowering {
   QueryLevel* level_ = nullptr;
   std::vector<const Relation*> open_views_;
   Oid reading_role_oid_ = 0;
-  // False in a view or function that the policy reads.
-  bool is_in_policy_ = false;
   absl::flat_hash_map<const Column*, ExpressionPtr> default_values_;
   // Functions that are not inlined.
   std::set<Oid> retained_routine_oids_;

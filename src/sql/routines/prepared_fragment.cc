@@ -130,10 +130,7 @@ void PreparedFragment::try_lower_expression(const SqlFragment& fragment,
       query.has_set_calls) {
     return;
   }
-  for (const Oid oid : analyzed.used_schema_oids) {
-    require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),
-                      Privilege::usage);
-  }
+  require_schema_usage(*context.catalog, context.role_oid, analyzed.used_schema_oids);
   const NamedValue& column = query.targets[0];
   expression = lower_standalone_expression(*column.value, nullptr, context).root;
   columns =

@@ -57,10 +57,7 @@ AnalyzedBody analyze_body(const Routine& routine, StatementContext& context,
                           {.variables = prepared.variables.get(),
                            .bound_names = compiled.bound_names.get(),
                            .name_record = records_names ? &body.names : nullptr});
-    for (const Oid oid : analyzed.used_schema_oids) {
-      require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),
-                        Privilege::usage);
-    }
+    require_schema_usage(*context.catalog, context.role_oid, analyzed.used_schema_oids);
     body.statements.push_back(analyzed.query);
   }
   return body;

@@ -19,6 +19,7 @@ SCHEMA = """
     INSERT INTO scans VALUES (2, '2026-01-01', 1), (3, '2027-01-01', 1);
     ALTER TABLE scans ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
     CREATE POLICY known ON scans USING (depot IN (SELECT id FROM depots)) WITH CHECK (id > 0);
+    CREATE VIEW own_scans WITH (security_invoker) AS TABLE scans;
     CREATE AGGREGATE product(int) (SFUNC = int4mul, STYPE = int, INITCOND = 1);
     CREATE MATERIALIZED VIEW total AS SELECT product(id) FROM scans;
     CREATE MATERIALIZED VIEW a_copy AS TABLE total;

@@ -124,7 +124,6 @@ def test_dump_restores_skip_expiry(node, options):
         connection.execute("ALTER TABLE events SET (ttl = '2 days')")
 
 
-@pytest.mark.known_bug("a view's tables are checked as if its owner had named them")
 @on_both_servers
 def test_view_needs_no_schema_usage_of_its_owner(connection):
     connection.execute(
@@ -135,7 +134,6 @@ def test_view_needs_no_schema_usage_of_its_owner(connection):
     assert try_execute(connection, "TABLE shown").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("a standard body's tables are checked as if its caller had named them")
 @on_both_servers
 def test_standard_body_needs_no_schema_usage_of_its_caller(connection):
     connection.execute(
