@@ -83,7 +83,12 @@ gets a delete, which the sender derives and the log does not hold.
 ## Connectors
 
 Debezium and Airbyte could not be installed, so their queries were taken from their sources. Debezium lacked `pg_current_xact_id()`, `xid8` and a true `restart_lsn`.
-Airbyte's first copy asks for `block_size` and `pg_relation_filenode`, reads `ctid` in ranges of pages, and stores one to resume. Rows have no address that could support that, and answering only its first queries would move the error, so all give 0A000.
+Airbyte's source in Java reads `ctid` in ranges of pages, and stores one to resume. Rows have no address that could support that. Its successor in Kotlin reads a
+relation without a file node, such as a view, with a plain query, so `pg_relation_filenode` gives NULL, which is also true. Its first query names
+`txid_current_snapshot()` in a branch for standbys, so that function exists, and fails only when it is called.
+
+`pg_current_snapshot()` could describe the feed's transaction IDs, which follow the order of commits, and would then serve Debezium's read-only incremental snapshots.
+But `pg_current_xact_id()` numbers transactions as they begin. Outbox readers compare the two, and would skip rows without an error. So it gives 0A000.
 
 ## Applying
 

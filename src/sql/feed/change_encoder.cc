@@ -128,11 +128,30 @@ void ChangeEncoder::encode_record(const DescriptionRecord& record) {
   }
 }
 
-void ChangeEncoder::prepare_change(Table& table) {
+void ChangeEncoder::encode_record(const MessageRecord& record) {
+  if (record.database_oid != database_oid_ || !sends_logical_messages()) {
+    return;
+  }
+  if (record.is_transactional) {
+    begin_transaction();
+    append_logical_message(record, lsn_ + 1);
+    return send_message();
+  }
+  // No commit message follows, so the confirmation of this one must cover the entry.
+  const Lsn end_lsn = get_end_lsn(commit_->sequence_number);
+  append_logical_message(record, end_lsn);
+  output_.consume_message(end_lsn, std::exchange(message_, {}));
+}
+
+void ChangeEncoder::begin_transaction() {
   if (!std::exchange(has_begun_, true)) {
     append_begin(*commit_);
     send_message();
   }
+}
+
+void ChangeEncoder::prepare_change(Table& table) {
+  begin_transaction();
   prepare_table(table);
 }
 

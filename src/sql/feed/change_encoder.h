@@ -61,6 +61,7 @@ class ChangeEncoder {
 
   [[nodiscard]] virtual bool is_requested(
       const TableDescription::Publication& publication) const = 0;
+  [[nodiscard]] virtual bool sends_logical_messages() const { return true; }
   // Precedes each change of the table, and may send messages.
   virtual void prepare_table(Table& table) = 0;
   // Each of these appends one message to message_.
@@ -71,6 +72,7 @@ class ChangeEncoder {
                              std::string_view new_values) = 0;
   virtual void append_truncation(std::span<const Table* const> tables,
                                  const TruncationRecord& record) = 0;
+  virtual void append_logical_message(const MessageRecord& record, Lsn lsn) = 0;
 
   Output output_;
   std::string message_;
@@ -79,6 +81,8 @@ class ChangeEncoder {
   void encode_record(const DescriptionRecord& record);
   void encode_record(const RowRecord& record);
   void encode_record(const TruncationRecord& record);
+  void encode_record(const MessageRecord& record);
+  void begin_transaction();
   // Sends the messages that must precede a change of the table.
   void prepare_change(Table& table);
   void delete_expired_row(const RowRecord& record, const Table& table);

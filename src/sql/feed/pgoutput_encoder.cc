@@ -29,7 +29,9 @@ class PgoutputEncoder final : public ChangeEncoder {
         }
       } else if (name == "binary") {
         is_binary_ = is_true(value);
-      } else if (name == "messages" || name == "streaming" || name == "two_phase") {
+      } else if (name == "messages") {
+        sends_logical_messages_ = is_true(value);
+      } else if (name == "streaming" || name == "two_phase") {
         // These only permit messages, for things that do not occur here.
         is_true(value);
       } else {
@@ -57,6 +59,8 @@ class PgoutputEncoder final : public ChangeEncoder {
       return entry.first == publication.name || entry.second == publication.oid;
     });
   }
+
+  [[nodiscard]] bool sends_logical_messages() const override { return sends_logical_messages_; }
 
   void prepare_table(Table& table) override {
     if (std::exchange(table.is_announced, true)) {
@@ -122,6 +126,12 @@ class PgoutputEncoder final : public ChangeEncoder {
     }
   }
 
+  void append_logical_message(const MessageRecord& record, Lsn lsn) override {
+    append_fields(message_, 'M', static_cast<char>(record.is_transactional), lsn, record.prefix,
+                  static_cast<std::uint32_t>(record.content.size()));
+    message_ += record.content;
+  }
+
   void append_tuple(char tuple_kind, const Table& table, std::string_view values) {
     append_fields(message_, tuple_kind,
                   static_cast<std::uint16_t>(std::ranges::count(table.sent_columns, true)));
@@ -153,6 +163,7 @@ class PgoutputEncoder final : public ChangeEncoder {
 
   std::map<std::string, Oid> publications_;
   bool is_binary_ = false;
+  bool sends_logical_messages_ = false;
 };
 
 }  // namespace

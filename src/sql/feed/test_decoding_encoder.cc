@@ -118,6 +118,12 @@ class TestDecodingEncoder final : public ChangeEncoder {
     message_ += record.is_cascade ? " cascade" : record.restarts_identity ? "" : " (no-flags)";
   }
 
+  void append_logical_message(const MessageRecord& record, Lsn /*lsn*/) override {
+    message_ +=
+        fmt::format("message: transactional: {:d} prefix: {}, sz: {} content:{}",
+                    record.is_transactional, record.prefix, record.content.size(), record.content);
+  }
+
   void append_tuple(const TableDescription& table, std::string_view values, bool omits_nulls) {
     for (std::size_t index = 0; !values.empty(); ++index) {
       const auto& [name, type, is_generated] = table.columns[index];

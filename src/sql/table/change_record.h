@@ -95,6 +95,17 @@ struct TruncationRecord {
   void serialize(auto& archive) { archive(table_oids, is_cascade, restarts_identity); }
 };
 
-using ChangeRecord = std::variant<DescriptionRecord, RowRecord, TruncationRecord>;
+// Of pg_logical_emit_message().
+struct MessageRecord {
+  Oid database_oid = 0;
+  // Otherwise it is the only record of its commit.
+  bool is_transactional = false;
+  std::string_view prefix;
+  std::string_view content;
+
+  void serialize(auto& archive) { archive(database_oid, is_transactional, prefix, content); }
+};
+
+using ChangeRecord = std::variant<DescriptionRecord, RowRecord, TruncationRecord, MessageRecord>;
 
 }  // namespace quorate::sql

@@ -1,4 +1,4 @@
-"""What Debezium sends, according to its source code. The program itself is not run."""
+"""What Debezium and Airbyte send, according to their source code. Neither program is run."""
 
 import concurrent.futures
 import socket
@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from change_feed import FeedConsumer, get_current_lsn
+from change_feed import FeedConsumer, get_current_lsn, parse_lsn
 from cluster import ADMIN_PASSWORD, wait_until
 
 LARGE_ROW_COUNT = 70_000
@@ -161,3 +161,76 @@ def test_catalog_queries_match_postgres(shared_cluster, postgres, create_databas
         connection.execute("ALTER TABLE items REPLICA IDENTITY USING INDEX items_pkey")
         results.append([connection.execute(query).fetchall() for query in CATALOG_QUERIES])
     assert results[0] == results[1]
+
+
+def test_airbyte_copies_without_ctid_and_advances_its_slot(shared_cluster, create_database):
+    connection = create_database(shared_cluster.nodes[0].get_connection_string())
+    connection.execute(f"{SCHEMA}; INSERT INTO items VALUES (1)")
+    slot_name = connection.info.dbname
+    connection.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [slot_name])
+    connection.execute("INSERT INTO items VALUES (2)")
+    transaction_id, lsn = connection.execute(
+        """SELECT CASE WHEN pg_is_in_recovery() THEN txid_snapshot_xmin(txid_current_snapshot())
+                       ELSE txid_current() END,
+                  CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn()
+                       ELSE pg_current_wal_lsn() END"""
+    ).fetchone()
+    assert 0 < transaction_id < 2**63
+    # As for a view, it then reads the table with one plain query.
+    filenode = connection.execute("""SELECT pg_relation_filenode('"public"."items"')""")
+    assert filenode.fetchall() == [(None,)]
+    with FeedConsumer(connection.address, slot_name, "feed", parse_lsn(lsn)) as consumer:
+        consumer.confirm_position(0)
+        consumer.confirm_position(parse_lsn(lsn))
+    query = """SELECT xmin, catalog_xmin, restart_lsn IS NOT NULL, confirmed_flush_lsn::text
+               FROM pg_replication_slots WHERE plugin = 'pgoutput' AND slot_name = database
+               AND database = current_database() AND NOT active"""
+    expected = [(None, None, True, lsn)]
+    wait_until(lambda: connection.execute(query).fetchall() == expected, "the slot has advanced")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("SELECT txid_snapshot_xmin(txid_current_snapshot())")
+
+
+MESSAGE_SCRIPT = [
+    "SELECT pg_logical_emit_message(false, 'heartbeat', 'alone')",
+    "SELECT pg_logical_emit_message(true, 'outbox', 'without rows')",
+    "BEGIN; INSERT INTO items VALUES (1); SELECT pg_logical_emit_message(true, 'a', 'é'::bytea)",
+    "SAVEPOINT s; SELECT pg_logical_emit_message(true, 'a', 'undone'); ROLLBACK TO s",
+    "SELECT pg_logical_emit_message(false, 'a', 'first'); INSERT INTO items VALUES (2); COMMIT",
+    "BEGIN; SELECT pg_logical_emit_message(true, 'a', 'undone')",
+    "SELECT pg_logical_emit_message(false, 'a', 'kept'); ROLLBACK",
+    "BEGIN READ ONLY; SELECT pg_logical_emit_message(true, '', ''); COMMIT",
+    "INSERT INTO items SELECT 3, (pg_logical_emit_message(true, 'a', 'once') IS NULL)::text",
+]
+
+
+def read_logical_messages(connection):
+    name = connection.info.dbname
+    connection.execute(SCHEMA)
+    for slot_name, plugin in ((name, "pgoutput"), (f"{name}_text", "test_decoding")):
+        connection.execute("SELECT pg_create_logical_replication_slot(%s, %s)", [slot_name, plugin])
+    for statement in MESSAGE_SCRIPT:
+        connection.execute(statement)
+    lines = connection.execute(
+        f"""SELECT data FROM pg_logical_slot_get_changes('{name}_text', NULL, NULL,
+            'include-xids', 'off', 'skip-empty-xacts', 'on')
+            WHERE data NOT IN ('BEGIN', 'COMMIT')"""
+    ).fetchall()
+    streams = []
+    for option in ("false", "true"):
+        rows = connection.execute(
+            f"""SELECT data FROM pg_logical_slot_peek_binary_changes('{name}', NULL, NULL,
+                'proto_version', '1', 'publication_names', 'feed', 'messages', '{option}')"""
+        )
+        # Without the positions, times and OIDs.
+        streams.append([data[:2] + data[10:] if data[0] == 77 else data[:1] for (data,) in rows])
+    for slot_name in (name, f"{name}_text"):
+        connection.execute("SELECT pg_drop_replication_slot(%s)", [slot_name])
+    return lines, streams
+
+
+@pytest.mark.parametrize("retry", ["off", "transaction"])
+def test_logical_messages_match_postgres(shared_cluster, postgres, create_database, retry):
+    connection = create_database(shared_cluster.nodes[0].get_connection_string())
+    connection.execute(f"SET quorate.force_retry = '{retry}'")
+    assert read_logical_messages(connection) == read_logical_messages(create_database(postgres))

@@ -183,6 +183,20 @@ def test_slow_queries_are_logged_without_literals(create_cluster):
     assert "Harbour" not in log and "987654321" not in log
 
 
+def test_status_page_shows_statements_and_health_without_data(shared_cluster, tmp_path):
+    node = shared_cluster.nodes[0]
+    node.execute_sql("CREATE TABLE secret_table (note text)")
+    node.execute_sql("INSERT INTO secret_table SELECT 'secret_value' FROM pg_sleep(1)")
+    [(query_id,)] = node.execute_sql(
+        "SELECT query_id FROM quorate.statement_statistics WHERE query LIKE 'INSERT INTO secret%'"
+    )
+    page = render_status_page(node, tmp_path)
+    statements = page.split('<tbody id="statements">')[1].split("</tbody>")[0]
+    assert f"<td>{query_id}</td><td>INSERT</td><td>1</td>" in statements
+    assert "secret" not in page
+    assert page.count('<td class="serving">serving') == 3
+
+
 def test_status_page_shows_both_sides_of_a_partition(create_cluster, tmp_path):
     cluster = create_cluster(node_count=5, is_emulated=True).initialize_cluster()
     minority, majority = cluster.get_node("east-1"), cluster.get_node("central-1")

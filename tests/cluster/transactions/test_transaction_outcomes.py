@@ -298,3 +298,33 @@ def test_identifiers_of_an_abandoned_history_are_null_and_not_reused(create_clus
     cluster.start_nodes()
     assert node.execute_sql("SELECT txid_current()")[0] > max(old_ids)
     assert [get_status(node, transaction_id) for (transaction_id,) in old_ids] == [None, None]
+
+
+@pytest.mark.parametrize("command", ["restore", "recover"])
+def test_earlier_identifiers_have_no_status_in_a_new_history(create_cluster, command):
+    cluster = create_cluster(node_count=1).initialize_cluster()
+    [node] = cluster.nodes
+    backup_directory = cluster.directory / "backup"
+    node.execute_sql(COUNTER)
+
+    def increment_counter(ending):
+        connection, transaction_id = begin_increment(node)
+        with connection:
+            connection.execute(ending)
+        return transaction_id
+
+    ids = [increment_counter("COMMIT"), increment_counter("ROLLBACK")]
+    assert [get_status(node, value) for value in ids] == ["committed", "aborted"]
+    cluster.run_command("backup", "--directory", backup_directory)
+    # The restore loses this commit, which must not become "aborted".
+    ids.append(increment_counter("COMMIT"))
+    node.stop_process()
+    if command == "restore":
+        shutil.rmtree(node.data_directory)
+        cluster.run_command(command, "--node", node.name, "--directory", backup_directory)
+    else:
+        cluster.run_command(command, "--node", node.name, "--confirm", "test")
+    cluster.start_nodes()
+    new_id = increment_counter("COMMIT")
+    assert int(new_id) > max(map(int, ids))
+    assert [get_status(node, value) for value in [*ids, new_id]] == [None] * 3 + ["committed"]

@@ -8,6 +8,7 @@
 #include "sql/session/replication/peer_log.h"
 #include "sql/session/session_state.h"
 #include "sql/types/log_position.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -29,6 +30,35 @@ SequenceNumber get_current_entry(const FunctionCall& call) {
 
 Value get_current_lsn(const FunctionCall& call) {
   return make_log_position(get_end_lsn(get_current_entry(call)));
+}
+
+Value emit_message(const FunctionCall& call) {
+  auto& session = call.context.get_service<SessionState>();
+  const StatementContext& context = session.environment.get_context();
+  const bool is_transactional = call.get_bool(0);
+  const std::string record = encode(ChangeRecord(MessageRecord{
+      context.database_oid, is_transactional, call.get_string(1), call.get_string(2)}));
+  if (is_transactional) {
+    session.record_effect(Effect::notification);
+    context.transaction->append_log_record(LogRecordKind::change, record);
+    // Only the commit assigns the message's position, which is after this one.
+    return make_log_position(get_end_lsn(context.transaction->get_snapshot_sequence_number()));
+  }
+  session.record_effect(Effect::external);
+  Transaction separate = session.environment.get_engine().transaction_manager.begin(
+      {.starts_with_write = true, .client = &session.monitor});
+  separate.append_log_record(LogRecordKind::change, record);
+  try {
+    return make_log_position(get_end_lsn(separate.commit()));
+  } catch (const CommitOutcomeUnknownError&) {
+    // The client's transaction has not committed.
+    throw NotPrimaryError();
+  }
+}
+
+// Identifiers do not follow the order of commits, so no range of them describes a snapshot.
+Value reject_snapshot_function(const FunctionCall& call) {
+  throw_unsupported(fmt::format("function {}", call.function.definition->name));
 }
 
 std::unique_ptr<RowGenerator> make_slot_result(const FunctionCall& call, SequenceNumber entry) {
@@ -97,6 +127,10 @@ std::unique_ptr<RowGenerator> read_changes(const FunctionCall& call) {
   const auto add_row = [&](Lsn lsn, std::string_view message) {
     environment.get_context().check_interrupts();
     call.context.check_memory(message.size());
+    if (is_text) {
+      // The content of a logical message may be any bytes.
+      validate_utf8(message);
+    }
     result->rows.push_back(
         {make_log_position(lsn),
          Value::from_integer(ChangeEncoder::get_transaction_id(follower.get_position())),
@@ -141,6 +175,18 @@ void register_slot_functions(FunctionRegistry& registry) {
       "pg_create_logical_replication_slot", {name, name, boolean, boolean},
       {{"slot_name", name}, {"lsn", pg_lsn}}, create_slot,
       {.volatility = Volatility::volatile_call, .optional_parameter_count = 2});
+  for (const Type content_type : {text, bytea}) {
+    registry.add_function("pg_logical_emit_message", {boolean, text, content_type}, pg_lsn,
+                          emit_message, volatile_options);
+  }
+  // Airbyte names these two in a branch for standbys. Their type txid_snapshot does not exist.
+  registry.add_function("txid_current_snapshot", {}, void_type, reject_snapshot_function,
+                        volatile_options);
+  registry.add_function("txid_snapshot_xmin", {void_type}, int8, reject_snapshot_function,
+                        volatile_options);
+  registry.add_function("pg_relation_filenode", {regclass}, oid,
+                        [](const FunctionCall&) { return Value(); },
+                        {.volatility = Volatility::stable});
   registry.add_function("pg_drop_replication_slot", {name}, void_type, drop_slot, volatile_options);
   registry.add_set_returning_function("pg_replication_slot_advance", {name, pg_lsn},
                                       {{"slot_name", name}, {"end_lsn", pg_lsn}}, advance_slot,
