@@ -55,6 +55,8 @@ Single reads took half to three quarters of PostgreSQL's time before. So did 10,
 
 1. **The batch interval was the worst gap,** and had been blamed on `COPY`. Every commit of a lone client waited until 0.4 ms after its previous one. Now the interval ends once the previous batch is stable, if that had at most three entries;
    an origin's messages follow the same rule. Between sites a batch outlasts the interval, so nothing changes. A larger batch restores the interval, so a busy node keeps it. What remains is the wake-ups of the protocol, log and apply threads.
+   Through a follower of three nodes on tmpfs, those already took over 0.4 ms on that machine, and one client gained nothing: 512 / 554 / 545 us became 598 / 527 / 629. Four went from 933 / 919 / 865 to 712 / 736 / 718.
+   The CPU time per write at fixed rates stayed within the noise: 755 / 753 / 742 and 726 / 721 / 756 us at 1,700 a second, and 387 / 374 / 401 and 385 / 414 / 414 at 4,000. Those builds differ in other work too.
 2. **The arguments of a lone call become parameters,** if the plan calls a user's routine. Each call had been planned, and its routine's body parsed to find out whether it writes.
    Built-in functions keep their literals, by which some are planned.
 3. **Each statement of a longer query uses its template,** after the whole text has been parsed. Alone it gained nothing in this case, whose statements repeat and had cached plans; the profile then showed 60% in protobuf-c.

@@ -1,5 +1,6 @@
 """The SQL port's TLS, with the keys, versions and records that clients may bring."""
 
+import contextlib
 import shutil
 import socket
 import ssl
@@ -194,6 +195,28 @@ def test_records_are_read_however_they_are_split_or_joined(cluster, segment_size
         while replies.count(b"Z\0\0\0\5I") <= len(sizes):
             replies += complete_operation(lambda: stream.read(65536))
     assert all(f"size={size};".encode() in replies for size in sizes)
+
+
+@pytest.mark.sanitizer
+def test_blocked_records_of_several_connections_stay_intact(cluster):
+    """The connections of one thread share its record buffers, unless a write is blocked."""
+    row_count = 2000
+    with contextlib.ExitStack() as stack:
+        streams = {}
+        for letter in "abcdefgh":
+            stream = stack.enter_context(
+                make_context(cluster).wrap_socket(open_socket(cluster.nodes[0]))
+            )
+            query = f"SELECT repeat('{letter}', 4000) FROM generate_series(1, {row_count})"
+            stream.sendall(STARTUP + make_query(query))
+            streams[letter] = stream
+        for letter, stream in streams.items():
+            replies = bytearray()
+            while not replies.endswith(f"SELECT {row_count}\0Z\0\0\0\5I".encode()):
+                received = stream.recv(65536)
+                assert received, "the server has closed the connection"
+                replies += received
+            assert replies.count(letter.encode() * 4000) == row_count
 
 
 def test_session_continues_after_a_key_update(cluster):
