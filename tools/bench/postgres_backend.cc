@@ -370,7 +370,8 @@ class PostgresBackend final : public Backend {
 
   [[nodiscard]] std::unique_ptr<AsyncConnection> connect_async(
       const Endpoint& endpoint) const override {
-    return std::make_unique<PostgresAsyncConnection>(open_connection(endpoint), options_);
+    return std::make_unique<PostgresAsyncConnection>(open_connection(endpoint, "quorate-bench"),
+                                                     options_);
   }
 
   [[nodiscard]] std::unique_ptr<BlockingConnection> connect_blocking(
@@ -378,7 +379,8 @@ class PostgresBackend final : public Backend {
     return connect_to_postgres(options_, endpoint);
   }
 
-  [[nodiscard]] ConnectionHandle open_connection(const Endpoint& endpoint) const {
+  [[nodiscard]] ConnectionHandle open_connection(const Endpoint& endpoint,
+                                                 const char* application_name) const {
     enter_network_namespace(endpoint.network_namespace);
     const std::string port = std::to_string(endpoint.port);
     const std::array<const char*, 9> keywords = {"host",
@@ -397,7 +399,7 @@ class PostgresBackend final : public Backend {
                                                options_.database.c_str(),
                                                "disable",
                                                "5",
-                                               "quorate-bench",
+                                               application_name,
                                                nullptr};
     ConnectionHandle connection(PQconnectdbParams(keywords.data(), values.data(), 0));
     if (PQstatus(connection.get()) != CONNECTION_OK) {
@@ -414,8 +416,9 @@ class PostgresBackend final : public Backend {
 
 std::unique_ptr<PostgresConnection> connect_to_postgres(const Options& options,
                                                         const Endpoint& endpoint) {
+  // It needs this very node, so a slow node must not take it for one of the clients that move.
   auto connection = std::make_unique<PostgresBlockingConnection>(
-      PostgresBackend(options).open_connection(endpoint));
+      PostgresBackend(options).open_connection(endpoint, "control of quorate-bench"));
   connection->execute_statement("SET TIME ZONE 'UTC'");
   if (endpoint.is_standby) {
     // PGOPTIONS may select SERIALIZABLE, which a standby refuses.
