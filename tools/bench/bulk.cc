@@ -14,11 +14,12 @@ using namespace std::chrono_literals;
 constexpr Duration retry_timeout = 120s;
 constexpr Duration retry_interval = 100ms;
 
-void run_with_retries(const Backend& backend, const Endpoint& endpoint,
-                      std::unique_ptr<BlockingConnection>& connection,
+void run_with_retries(const Backend& backend, std::span<const Endpoint> endpoints,
+                      std::size_t& endpoint_index, std::unique_ptr<BlockingConnection>& connection,
                       absl::FunctionRef<void(BlockingConnection&)> job) {
   const MonotonicTime deadline = SystemClock().get_monotonic_time() + retry_timeout;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const Endpoint& endpoint = endpoints[endpoint_index];
     try {
       if (!connection) {
         connection = backend.connect_blocking(endpoint);
@@ -30,10 +31,11 @@ void run_with_retries(const Backend& backend, const Endpoint& endpoint,
         throw std::runtime_error(fmt::format("node {}: {}", endpoint.name, error.what()));
       }
       if (is_first_attempt) {
-        fmt::print(stderr, "Retrying on node {}: {}\n", endpoint.name, error.what());
+        fmt::print(stderr, "Retrying after an error on node {}: {}\n", endpoint.name, error.what());
       }
     }
     connection.reset();
+    endpoint_index = (endpoint_index + 1) % endpoints.size();
     std::this_thread::sleep_for(retry_interval);
   }
 }
@@ -44,11 +46,11 @@ void run_bulk_jobs(const Backend& backend, std::span<const Endpoint> endpoints,
                    std::size_t connection_count, std::size_t job_count,
                    absl::FunctionRef<void(BlockingConnection&, std::size_t job_index)> job) {
   std::atomic<std::size_t> next_job_index = 0;
-  const auto run_jobs = [&](const Endpoint& endpoint) {
+  const auto run_jobs = [&](std::size_t endpoint_index) {
     std::unique_ptr<BlockingConnection> connection;
     try {
       for (std::size_t index = next_job_index++; index < job_count; index = next_job_index++) {
-        run_with_retries(backend, endpoint, connection,
+        run_with_retries(backend, endpoints, endpoint_index, connection,
                          [&](BlockingConnection& open) { job(open, index); });
       }
     } catch (...) {
@@ -59,8 +61,7 @@ void run_bulk_jobs(const Backend& backend, std::span<const Endpoint> endpoints,
   std::vector<std::future<void>> futures;
   futures.reserve(connection_count);
   for (std::size_t index = 0; index < std::min(connection_count, job_count); ++index) {
-    futures.push_back(
-        std::async(std::launch::async, run_jobs, std::cref(endpoints[index % endpoints.size()])));
+    futures.push_back(std::async(std::launch::async, run_jobs, index % endpoints.size()));
   }
   for (std::future<void>& future : futures) {
     future.get();

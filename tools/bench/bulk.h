@@ -10,7 +10,7 @@ namespace quorate::bench {
 
 // Runs job(connection, job_index) for every index below job_count, on `connection_count` threads
 // spread over `endpoints`. A job that fails with a transient DatabaseError is run again on a new
-// connection for up to two minutes. Rethrows the first other exception.
+// connection to the next endpoint, for up to two minutes. Rethrows the first other exception.
 void run_bulk_jobs(const Backend& backend, std::span<const Endpoint> endpoints,
                    std::size_t connection_count, std::size_t job_count,
                    absl::FunctionRef<void(BlockingConnection&, std::size_t job_index)> job);
