@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/periodic_thread.h"
+#include "transaction/disk_read_waits.h"
 
 namespace quorate {
 namespace {
@@ -20,6 +21,18 @@ constexpr Duration closing_duration = std::chrono::seconds(3);
 
 std::uint64_t count_samples(const StageHistogram& histogram) {
   return std::reduce(histogram.counts.begin(), histogram.counts.end());
+}
+
+Duration compute_majority_round_trip(const View& view, const std::vector<LinkStatistics>& links) {
+  std::vector<Duration> round_trips = {Duration::zero()};
+  for (const LinkStatistics& link : links) {
+    if (link.round_trip_time && view.find_node(link.peer) != nullptr) {
+      round_trips.push_back(*link.round_trip_time);
+    }
+  }
+  std::ranges::sort(round_trips);
+  const std::size_t index = view.nodes.size() / 2;
+  return index < round_trips.size() ? round_trips[index] : Duration::zero();
 }
 
 }  // namespace
@@ -74,6 +87,9 @@ void DegradationMonitor::measure_interval(const ReplicaStatus& status, Monotonic
       .queue_waits = server.request_waits.queue,
       .apply_waits = status.counters.stage_histograms[static_cast<std::size_t>(CommitStage::apply)],
       .timer_delays = timer_delays_,
+      .disk_read_waits = get_disk_read_waits(),
+      .sync_count = static_cast<std::int64_t>(status.counters.log_sync_count),
+      .sync_duration = status.counters.log_sync_duration,
       .processor_times = node_.sql_server.list_processor_times()};
   Duration max_processor_time{0};
   for (std::size_t index = 0; index < counters_.processor_times.size(); ++index) {
@@ -88,7 +104,14 @@ void DegradationMonitor::measure_interval(const ReplicaStatus& status, Monotonic
           static_cast<std::uint32_t>(100 * max_processor_time / (current_time - counters_.time)),
       .request_count = count_samples(counters.queue_waits) - count_samples(counters_.queue_waits),
       .active_session_count = node_.sql_server.get_shedder().take_active_session_count(),
-      .free_session_count = server.free_session_count};
+      .free_session_count = server.free_session_count,
+      .disk_read_wait = estimate_tail(counters.disk_read_waits, counters_.disk_read_waits),
+      .disk_read_count =
+          count_samples(counters.disk_read_waits) - count_samples(counters_.disk_read_waits),
+      .sync_duration = (counters.sync_duration - counters_.sync_duration) /
+                       std::max<std::int64_t>(counters.sync_count - counters_.sync_count, 1),
+      .majority_round_trip =
+          compute_majority_round_trip(status.view, node_.network.get_link_statistics())};
   counters_ = std::move(counters);
 }
 
@@ -131,9 +154,12 @@ void DegradationMonitor::update_phase(const ReplicaStatus& status, MonotonicTime
   if (state_.phase == ServicePhase::degraded) {
     spdlog::warn(
         "the node is slow, sending its clients to other nodes: request_wait_ms={} "
-        "timer_delay_ms={} utilization_percent={} active_session_count={}",
+        "timer_delay_ms={} disk_read_wait_ms={} majority_round_trip_ms={} utilization_percent={} "
+        "active_session_count={}",
         state_.slow_request_wait / std::chrono::milliseconds(1),
-        sample_.timer_delay / std::chrono::milliseconds(1), sample_.utilization_percent,
+        sample_.timer_delay / std::chrono::milliseconds(1),
+        sample_.disk_read_wait / std::chrono::milliseconds(1),
+        sample_.majority_round_trip / std::chrono::milliseconds(1), sample_.utilization_percent,
         state_.slow_session_count);
   } else if (state_.phase == ServicePhase::returning) {
     spdlog::info("the node is no longer slow, admitting clients gradually");

@@ -12,6 +12,7 @@
 #include "server/configuration.h"
 #include "server/degradation_policy.h"
 #include "server/drain_controller.h"
+#include "transport/peer_network.h"
 
 namespace quorate {
 
@@ -38,6 +39,7 @@ class DegradationMonitor {
   // All of these must outlive stop_thread().
   struct Dependencies {
     Replica& replica;
+    const PeerNetwork& network;
     SqlServer& sql_server;
     const DrainController& drain_controller;
     std::function<ReloadableSettings()> get_settings;
@@ -60,6 +62,9 @@ class DegradationMonitor {
     StageHistogram queue_waits;
     StageHistogram apply_waits;
     StageHistogram timer_delays;
+    StageHistogram disk_read_waits;
+    std::int64_t sync_count = 0;
+    Duration sync_duration{0};
     std::vector<Duration> processor_times;
   };
   struct Peer {

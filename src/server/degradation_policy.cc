@@ -16,12 +16,42 @@ constexpr Duration min_starved_timer_delay = std::chrono::milliseconds(1);
 // A slow node waits this many times as long as a peer with room.
 constexpr int slow_ratio = 4;
 constexpr std::uint64_t min_active_session_count = 20;
+constexpr std::uint64_t min_disk_read_count = 20;
 // From here on, the clients' own work explains the waits, and would follow them to any node.
 constexpr std::uint32_t busy_percent = 75;
 constexpr int slow_interval_penalty = 4;
 
 Duration get_wait(const ServiceSample& sample) {
-  return std::max(sample.request_wait, sample.timer_delay);
+  return std::max({sample.request_wait, sample.timer_delay, sample.disk_read_wait});
+}
+
+// Zero unless a peer has at least half as many reads. Otherwise the clients' own queries may be
+// what fills the disk's queue.
+Duration compute_disk_wait(const ClusterSample& sample) {
+  const ServiceSample& local = sample.local;
+  const bool is_comparable =
+      local.disk_read_count >= min_disk_read_count &&
+      std::ranges::any_of(sample.serving_peers, [&local](const ServiceSample& peer) {
+        return 2 * peer.disk_read_count >= local.disk_read_count;
+      });
+  return is_comparable ? local.disk_read_wait : Duration::zero();
+}
+
+// What the node's own link adds to each commit. Clients would share a delay that its whole site
+// has, and a node that has never been faster is merely far away.
+Duration compute_link_wait(const DegradationState& state, const ClusterSample& sample) {
+  Duration wait{0};
+  for (const ServiceSample& peer : sample.serving_site_peers) {
+    wait = std::max(wait, sample.local.majority_round_trip -
+                              std::max(peer.majority_round_trip, state.min_majority_round_trip));
+  }
+  return wait;
+}
+
+// What moving to a healthy node could save a request.
+Duration compute_avoidable_wait(const DegradationState& state, const ClusterSample& sample) {
+  return std::max(
+      {sample.local.request_wait, compute_disk_wait(sample), compute_link_wait(state, sample)});
 }
 
 // Whether the matching peers alone are a majority of all nodes.
@@ -34,32 +64,33 @@ bool is_starved_beside(const ServiceSample& local, const ServiceSample& peer) {
   return local.timer_delay >= std::max(min_starved_timer_delay, slow_ratio * peer.timer_delay);
 }
 
-bool is_slow(const ClusterSample& sample) {
+bool is_slow(const DegradationState& state, const ClusterSample& sample) {
   const ServiceSample& local = sample.local;
-  const auto has_room = [&local](const ServiceSample& peer) {
-    return slow_ratio * get_wait(peer) <= local.request_wait &&
-           peer.utilization_percent < busy_percent &&
+  const Duration wait = compute_avoidable_wait(state, sample);
+  const auto has_room = [&](const ServiceSample& peer) {
+    return slow_ratio * get_wait(peer) <= wait && peer.utilization_percent < busy_percent &&
            peer.free_session_count >= local.active_session_count;
   };
-  // A peer's short wait proves nothing if it has far less to do, but every node has the same timer.
+  // A peer's short wait proves nothing if it has far less to do, unlike its timer and its link.
   const auto is_faster = [&](const ServiceSample& peer) {
     return has_room(peer) &&
            (2 * peer.request_count >= local.request_count ||
+            compute_link_wait(state, sample) >= min_slow_wait ||
             local.timer_delay >= std::max(min_slow_timer_delay, slow_ratio * peer.timer_delay));
   };
   const auto is_better_host = [&](const ServiceSample& peer) {
     return has_room(peer) && is_starved_beside(local, peer);
   };
-  const bool is_wait_long = local.request_wait >= min_slow_wait ||
-                            (local.request_wait >= min_starved_wait &&
-                             std::ranges::any_of(sample.serving_site_peers, is_better_host));
+  const bool is_wait_long =
+      wait >= min_slow_wait || (local.request_wait >= min_starved_wait &&
+                                std::ranges::any_of(sample.serving_site_peers, is_better_host));
   return is_wait_long && local.utilization_percent < busy_percent &&
          local.active_session_count >= min_active_session_count && has_majority(sample, has_room) &&
          std::ranges::any_of(sample.serving_peers, is_faster);
 }
 
 // The thresholds are half of those of is_slow(), except those of a starved host.
-bool is_healthy(const ClusterSample& sample) {
+bool is_healthy(const DegradationState& state, const ClusterSample& sample) {
   const auto is_worse = [&sample](Duration ServiceSample::* member, Duration min_slow_value) {
     return sample.local.*member >= min_slow_value / 2 &&
            has_majority(sample, [&](const ServiceSample& peer) {
@@ -68,9 +99,14 @@ bool is_healthy(const ClusterSample& sample) {
   };
   return !is_worse(&ServiceSample::request_wait, min_slow_wait) &&
          !is_worse(&ServiceSample::timer_delay, min_slow_timer_delay) &&
-         !has_majority(sample, [&sample](const ServiceSample& peer) {
-           return is_starved_beside(sample.local, peer);
-         });
+         (state.slow_disk_wait < min_slow_wait ||
+          !is_worse(&ServiceSample::sync_duration, min_slow_wait)) &&
+         compute_link_wait(state, sample) < min_slow_wait / 2 &&
+         !has_majority(
+             sample,
+             [&sample](const ServiceSample& peer) {
+               return is_starved_beside(sample.local, peer);
+             });
 }
 
 // Returns whether the condition has held often enough.
@@ -102,6 +138,10 @@ DegradationState enter_phase(DegradationState state, ServicePhase phase) {
 DegradationState advance_degradation(DegradationState state, const ClusterSample& sample) {
   state.interval_count =
       std::min(state.interval_count + 1, DegradationState::relapse_interval_count);
+  if (sample.local.majority_round_trip > Duration::zero()) {
+    state.min_majority_round_trip =
+        std::min(state.min_majority_round_trip, sample.local.majority_round_trip);
+  }
   if (state.phase != ServicePhase::serving) {
     const bool has_faster_majority = has_majority(sample, [&state](const ServiceSample& peer) {
       return get_wait(peer) < state.slow_request_wait;
@@ -116,8 +156,8 @@ DegradationState advance_degradation(DegradationState state, const ClusterSample
     return state;
   }
   if (state.phase == ServicePhase::degraded) {
-    state.recovery_score =
-        std::max(state.recovery_score + (is_healthy(sample) ? 1 : -slow_interval_penalty), 0);
+    state.recovery_score = std::max(
+        state.recovery_score + (is_healthy(state, sample) ? 1 : -slow_interval_penalty), 0);
     return state.recovery_score >= state.required_recovery_score
                ? enter_phase(state, ServicePhase::returning)
                : state;
@@ -125,10 +165,13 @@ DegradationState advance_degradation(DegradationState state, const ClusterSample
   if (state.phase == ServicePhase::serving && state.slow_history.none()) {
     state.slow_request_wait = Duration::zero();
     state.slow_session_count = 0;
+    state.slow_disk_wait = Duration::zero();
   }
-  const bool is_interval_slow = sample.may_degrade && is_slow(sample);
+  const bool is_interval_slow = sample.may_degrade && is_slow(state, sample);
   if (is_interval_slow) {
-    state.slow_request_wait = std::max(state.slow_request_wait, sample.local.request_wait);
+    state.slow_request_wait =
+        std::max(state.slow_request_wait, compute_avoidable_wait(state, sample));
+    state.slow_disk_wait = std::max(state.slow_disk_wait, compute_disk_wait(sample));
     state.slow_session_count =
         std::max(state.slow_session_count, sample.local.active_session_count);
   }

@@ -27,10 +27,18 @@ struct ServiceSample {
   std::uint64_t active_session_count = 0;
   // Until max_connections.
   std::uint64_t free_session_count = 0;
+  // The 95th percentile of the requests' waits for a disk read, and their number.
+  Duration disk_read_wait{0};
+  std::uint64_t disk_read_count = 0;
+  // The mean of the log's syncs. It needs no clients.
+  Duration sync_duration{0};
+  // To the farthest node of the nearest majority; zero without one. It needs no clients.
+  Duration majority_round_trip{0};
 
   void serialize(auto& archive) {
     archive(request_wait, timer_delay, utilization_percent, request_count, active_session_count,
-            free_session_count);
+            free_session_count, disk_read_wait, disk_read_count, sync_duration,
+            majority_round_trip);
   }
 };
 
@@ -79,6 +87,9 @@ struct DegradationState {
   // The highest values of the slow intervals that have led to the degradation.
   Duration slow_request_wait{0};
   std::uint64_t slow_session_count = 0;
+  Duration slow_disk_wait{0};
+  // The lowest since the start.
+  Duration min_majority_round_trip = Duration::max();
 };
 
 [[nodiscard]] DegradationState advance_degradation(DegradationState state,

@@ -8,6 +8,7 @@
 #include "common/descriptor_reserve.h"
 #include "group/quorum.h"
 #include "server/node_report.h"
+#include "transaction/disk_read_waits.h"
 
 namespace quorate {
 namespace {
@@ -182,6 +183,10 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
       "quorate_request_wait_seconds",
       "Time from a request's arrival in its socket until its commit's submission or its reply",
       StageHistogram::bucket_microseconds, 1e6, waits.total.counts, waits.total.sum);
+  const StageHistogram disk_waits = get_disk_read_waits();
+  metrics.add_histogram(
+      "quorate_disk_read_wait_seconds", "Time that a request waits for one disk read",
+      StageHistogram::bucket_microseconds, 1e6, disk_waits.counts, disk_waits.sum);
   metrics.add_histogram(
       "quorate_commit_wait_seconds", "Time from submitting a commit to its outcome",
       commit_wait_bucket_milliseconds, 1e3, report.transactions.commit_wait_counts,

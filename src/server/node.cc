@@ -320,6 +320,7 @@ void Node::start_services() {
       });
   degradation_monitor_ = std::make_unique<DegradationMonitor>(DegradationMonitor::Dependencies{
       .replica = *replica_,
+      .network = *network_,
       .sql_server = *sql_server_,
       .drain_controller = *drain_controller_,
       .get_settings = [this] { return reloader_->get_settings(); },

@@ -16,6 +16,7 @@
 #include "runtime/thread_name.h"
 #include "runtime/wait_event.h"
 #include "storage/nonblocking_scope.h"
+#include "transaction/disk_read_waits.h"
 #include "transaction/errors.h"
 #include "transaction/interruptible_wait.h"
 
@@ -68,6 +69,11 @@ void perform_file_reads(std::span<FileRead> reads, TransactionClient* client) {
       })) {
     lock.emplace(client);
   }
+  const absl::Cleanup record_wait = [&lock, start_time = SystemClock().get_monotonic_time()] {
+    if (!lock) {
+      record_disk_read_wait(SystemClock().get_monotonic_time() - start_time);
+    }
+  };
   if (try_read_through_ring(reads, client)) {
     return;
   }

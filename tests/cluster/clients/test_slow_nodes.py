@@ -147,6 +147,19 @@ def test_clients_with_host_lists_move_and_are_readmitted(create_cluster):
     wait_until(lambda: node.fetch_http("/ready")[0] == 200, "the node is ready")
 
 
+def test_node_degrades_when_its_link_becomes_slower_than_its_neighbors(create_cluster):
+    cluster = create_cluster(is_emulated=True)
+    # The emulator delays whole sites, so the neighbor runs in another one.
+    cluster.get_node("west-1").settings["site"] = "east"
+    cluster.write_configuration()
+    cluster, node = start_cluster(lambda: cluster)
+    with Clients(format_host_list(cluster)).run_clients() as clients:
+        clients.wait_for_answers(20)
+        cluster.run_emulator("set", "--site", "east", "--round-trip-ms", 400)
+        wait_until(lambda: clients.count_errors(CLOSE_MESSAGE), "a session is closed")
+        assert [is_degraded(each) for each in cluster.nodes] == [True, False, False]
+
+
 def test_session_is_closed_only_once_nothing_binds_it_to_the_node(create_cluster):
     cluster, node = start_cluster(create_cluster)
     node.execute_sql("CREATE TABLE scans (id serial PRIMARY KEY)")

@@ -118,3 +118,10 @@ def test_invalid_bind_is_not_prefetched_and_fails_in_order(node, message, sqlsta
     replies = require_predicted_reads(node, request, 2)
     assert "".join(reply[0] for reply in replies) == "11" + 3 * "2DC" + "EZ"
     assert replies[-2] == f"E ERROR {sqlstate}"
+
+
+def test_disk_read_waits_are_timed(node):
+    count_predicted_reads(node, REQUESTS["pipeline"])
+    metrics = node.get_metrics()
+    assert metrics["quorate_disk_read_wait_seconds_count"] > 0
+    assert metrics["quorate_disk_read_wait_seconds_sum"] > 0

@@ -93,6 +93,56 @@ TEST_F(DegradationPolicyTest, StarvedHostDegradesOnlyBesideABetterHostOfItsSite)
   EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
 }
 
+TEST_F(DegradationPolicyTest, SlowDiskDegradesOnlyUnderALoadThatPeersHaveToo) {
+  sample_.local = healthy_sample;
+  sample_.local.disk_read_wait = 25ms;
+  sample_.local.disk_read_count = 1000;
+  sample_.serving_peers[0].disk_read_count = 499;
+  expect_no_degradation();
+  sample_.serving_peers[0].disk_read_count = 500;
+  sample_.serving_peers[0].disk_read_wait = sample_.serving_peers[1].disk_read_wait = 7ms;
+  expect_no_degradation();
+  sample_.serving_peers[1].disk_read_wait = 1ms;
+  ASSERT_EQ(run_intervals(4), degraded);
+
+  sample_.local = idle_sample;
+  sample_.local.sync_duration = 20ms;
+  EXPECT_EQ(count_intervals_in_phase(), 10'000);
+  sample_.local = idle_sample;
+  EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
+}
+
+TEST_F(DegradationPolicyTest, SlowSyncsDoNotProlongADegradationOfAnotherCause) {
+  ASSERT_EQ(run_intervals(4), degraded);
+  sample_.local = idle_sample;
+  sample_.local.sync_duration = 20ms;
+  EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
+}
+
+TEST_F(DegradationPolicyTest, SlowLinkDegradesOnlyIfItWasFasterAndItsSiteStillIs) {
+  sample_.local = healthy_sample;
+  sample_.serving_peers.assign(4, idle_sample);
+  sample_.serving_site_peers = {idle_sample};
+  Duration& local_round_trip = sample_.local.majority_round_trip;
+  Duration& site_round_trip = sample_.serving_site_peers[0].majority_round_trip;
+  local_round_trip = 100ms;
+  site_round_trip = 12ms;
+  expect_no_degradation();
+  local_round_trip = 12ms;
+  run_intervals(1);
+  local_round_trip = site_round_trip = 100ms;
+  expect_no_degradation();
+  site_round_trip = 12ms;
+  local_round_trip = 36ms;
+  expect_no_degradation();
+  local_round_trip = 37ms;
+  ASSERT_EQ(run_intervals(4), degraded);
+
+  EXPECT_EQ(count_intervals_in_phase(), 10'000);
+  local_round_trip = 12ms;
+  EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
+}
+
 TEST_F(DegradationPolicyTest, NodeWithFewActiveSessionsKeepsThem) {
   sample_.local.active_session_count = 19;
   expect_no_degradation();
