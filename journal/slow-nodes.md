@@ -90,6 +90,30 @@ The host had recovered before the next run, in which, with 0.2 to 0.4 cores with
 
 A model found that all clients on their node's own host shared one key. With an application beside each node, the healthy hosts' logins passed for the move of the slow host's, which was then refused for as long as the degradation lasted.
 
+The data check of `quorate-bench` was refused by a degraded node for as long as it tried. Its pools replace their moved connections every minute, under the same key, and those logins on the peers answered the check's refusals.
+The node cannot tell such connections apart, so the check now has a name of its own.
+
+## All or nothing moves the load back and forth
+
+At full size on noisy hosts, central-2 degraded and central-1 received all of its clients. With 4,080 sessions it waited 88 ms at a utilization of 61%, although its timer was punctual. So it degraded too, and sent all of them back to central-2,
+which had just recovered and did the same 11 s later. East did likewise, and single seconds reached a p99 of 1 to 10 s.
+
+So a node whose load exceeds the mean by a quarter first *rebalances*: it closes only its excess, and stops once it is fast. A late timer still leads straight to the degradation.
+
+| Option | Verdict |
+|---|---|
+| **Episodes of at most 10 s, without a lasting limit** | Kept. Pools bring the clients back as they renew connections, and the next episode starts at a wait of 10 ms |
+| A lasting limit on the sessions | Not built. It refuses logins while the health checks pass, which stops PgBouncer. Or it fails them indefinitely, and a balancer with only this site's two nodes then has no server |
+| Going straight to the mean | Not built. A reroute from another site pays four round trips, and 15% of the clients would be there. Their reroutes alone are 0.75% of the writes |
+
+## Slow disks and links
+
+Neither raised the wait for a thread. Two more waits now count:
+
+- **One disk read's,** unlike a request's total, does not depend on the query. It counts only if a peer reads half as often, since a report can fill the disk's queue wherever it runs. Without clients there are no reads, so the log's syncs decide the recovery.
+  On a host whose reads took 0.9 s at the 95th percentile, the node degraded, and its clients' p99 fell from 5 s to about 60 ms.
+- **The round trip to a majority,** beyond that of a node of the same site and beyond its own lowest. Without the first condition, clients would cross the same slow link. Without the second, a distant node in a cluster without site names would never serve.
+
 ## Not covered
 
-A slow link, and a disk whose reads are slow, raise neither wait until the node lags. The storage does not time its reads, and a request's total time on disk depends on its query.
+A client whose address differs from node to node, as behind address translation between the sites, is never seen to move, so it stays.

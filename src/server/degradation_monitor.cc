@@ -151,7 +151,14 @@ void DegradationMonitor::update_phase(const ReplicaStatus& status, MonotonicTime
     shedding_start_time_ =
         current_time + std::max(node_.drain_controller.get_delay(), min_shedding_delay);
   }
-  if (state_.phase == ServicePhase::degraded) {
+  if (state_.phase == ServicePhase::rebalancing) {
+    spdlog::warn(
+        "the node is overloaded, sending some clients to other nodes: request_wait_ms={} "
+        "disk_read_wait_ms={} active_session_count={} excess_session_count={}",
+        sample_.request_wait / std::chrono::milliseconds(1),
+        sample_.disk_read_wait / std::chrono::milliseconds(1), sample_.active_session_count,
+        state_.excess_session_count);
+  } else if (state_.phase == ServicePhase::degraded) {
     spdlog::warn(
         "the node is slow, sending its clients to other nodes: request_wait_ms={} "
         "timer_delay_ms={} disk_read_wait_ms={} majority_round_trip_ms={} utilization_percent={} "
@@ -179,18 +186,26 @@ void DegradationMonitor::update_shedder(MonotonicTime current_time) {
   const Duration duration = is_returning
                                 ? DegradationState::return_interval_count * degradation_interval
                                 : closing_duration;
+  const std::uint64_t session_count = state_.phase == ServicePhase::rebalancing
+                                          ? state_.excess_session_count
+                                          : state_.slow_session_count;
   node_.sql_server.get_shedder().set_mode(
-      mode, static_cast<double>(state_.slow_session_count) / to_seconds(duration), current_time);
+      mode, static_cast<double>(session_count) / to_seconds(duration), current_time);
 }
 
 void DegradationMonitor::send_reports(bool has_new_sample) {
   const std::vector<pgwire::ClientKey> logins = node_.sql_server.get_shedder().take_logins();
+  const bool is_rebalancing = state_.phase == ServicePhase::rebalancing;
+  ServiceSample sample = sample_;
+  if (is_rebalancing) {
+    sample.free_session_count = 0;
+  }
   const std::lock_guard lock(peers_mutex_);
   for (const auto& [node, peer] : peers_) {
     const bool has_logins = peer.report.is_degraded && !logins.empty();
     if (has_new_sample || has_logins) {
-      node_.send_report(node, {.sample = sample_,
-                               .is_serving = !is_degraded_ && can_serve(),
+      node_.send_report(node, {.sample = sample,
+                               .is_serving = (!is_degraded_ || is_rebalancing) && can_serve(),
                                .is_degraded = is_degraded_,
                                .logins = has_logins ? logins : std::vector<pgwire::ClientKey>()});
     }

@@ -19,7 +19,7 @@ namespace quorate {
 // Each node sends it to its peers, from cluster version 6 on.
 struct ServiceReport {
   ServiceSample sample;
-  // It is synced, and neither drained nor degraded.
+  // It is synced and not drained, and keeps at least its share of the clients.
   bool is_serving = false;
   bool is_degraded = false;
   // Those since the last report. Only for a degraded peer.

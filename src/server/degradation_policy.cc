@@ -13,6 +13,8 @@ constexpr Duration min_slow_timer_delay = std::chrono::milliseconds(10);
 // doubles the latency while each wait is still short. Within a site, the path gets no longer.
 constexpr Duration min_starved_wait = std::chrono::milliseconds(5);
 constexpr Duration min_starved_timer_delay = std::chrono::milliseconds(1);
+// Moving a few clients to another site costs less than moving all of them.
+constexpr Duration min_overload_wait = std::chrono::milliseconds(10);
 // A slow node waits this many times as long as a peer with room.
 constexpr int slow_ratio = 4;
 constexpr std::uint64_t min_active_session_count = 20;
@@ -60,23 +62,59 @@ bool has_majority(const ClusterSample& sample, const auto& is_match) {
          sample.node_count;
 }
 
+bool can_take_sessions(const ServiceSample& peer, Duration local_wait,
+                       std::uint64_t session_count) {
+  return slow_ratio * get_wait(peer) <= local_wait && peer.utilization_percent < busy_percent &&
+         peer.free_session_count >= session_count;
+}
+
 bool is_starved_beside(const ServiceSample& local, const ServiceSample& peer) {
   return local.timer_delay >= std::max(min_starved_timer_delay, slow_ratio * peer.timer_delay);
+}
+
+bool has_late_timer(const ServiceSample& local, const ServiceSample& peer) {
+  return local.timer_delay >= std::max(min_slow_timer_delay, slow_ratio * peer.timer_delay);
+}
+
+// The active sessions beyond the serving nodes' mean load, or zero unless they explain a long wait.
+// A node that alone has clients keeps them, as under a benchmark with a host list.
+std::uint64_t count_excess_sessions(const ClusterSample& sample) {
+  const ServiceSample& local = sample.local;
+  const Duration wait = std::max(local.request_wait, local.disk_read_count >= min_disk_read_count
+                                                         ? local.disk_read_wait
+                                                         : Duration::zero());
+  std::uint64_t total_request_count = local.request_count;
+  std::size_t room_count = 0;
+  bool has_loaded_peer = false;
+  for (const ServiceSample& peer : sample.serving_peers) {
+    if (has_late_timer(local, peer)) {
+      return 0;
+    }
+    total_request_count += peer.request_count;
+    room_count += can_take_sessions(peer, wait, 1) ? 1 : 0;
+    has_loaded_peer |= 4 * peer.request_count >= local.request_count;
+  }
+  const std::uint64_t mean_request_count = total_request_count / (sample.serving_peers.size() + 1);
+  const bool is_overloaded = wait >= min_overload_wait &&
+                             4 * local.request_count > 5 * mean_request_count &&
+                             local.active_session_count >= min_active_session_count &&
+                             has_loaded_peer && 2 * room_count >= sample.serving_peers.size();
+  return is_overloaded ? local.active_session_count * (local.request_count - mean_request_count) /
+                             local.request_count
+                       : 0;
 }
 
 bool is_slow(const DegradationState& state, const ClusterSample& sample) {
   const ServiceSample& local = sample.local;
   const Duration wait = compute_avoidable_wait(state, sample);
   const auto has_room = [&](const ServiceSample& peer) {
-    return slow_ratio * get_wait(peer) <= wait && peer.utilization_percent < busy_percent &&
-           peer.free_session_count >= local.active_session_count;
+    return can_take_sessions(peer, wait, local.active_session_count);
   };
   // A peer's short wait proves nothing if it has far less to do, unlike its timer and its link.
   const auto is_faster = [&](const ServiceSample& peer) {
     return has_room(peer) &&
            (2 * peer.request_count >= local.request_count ||
-            compute_link_wait(state, sample) >= min_slow_wait ||
-            local.timer_delay >= std::max(min_slow_timer_delay, slow_ratio * peer.timer_delay));
+            compute_link_wait(state, sample) >= min_slow_wait || has_late_timer(local, peer));
   };
   const auto is_better_host = [&](const ServiceSample& peer) {
     return has_room(peer) && is_starved_beside(local, peer);
@@ -133,6 +171,25 @@ DegradationState enter_phase(DegradationState state, ServicePhase phase) {
   return state;
 }
 
+// Lasts until two intervals in a row have had no excess. The relapse count keeps running.
+DegradationState advance_rebalancing(DegradationState state, const ClusterSample& sample) {
+  if ((state.overload_history[0] || state.overload_history[1]) &&
+      ++state.rebalancing_interval_count < DegradationState::max_rebalancing_interval_count) {
+    return state;
+  }
+  if (20 * sample.local.active_session_count < 19 * state.initial_session_count) {
+    state.next_rebalancing_holdoff_count = DegradationState::min_recovery_interval_count;
+  } else {
+    state.rebalancing_holdoff_count = state.next_rebalancing_holdoff_count;
+    state.next_rebalancing_holdoff_count = std::min(2 * state.rebalancing_holdoff_count,
+                                                    DegradationState::max_recovery_interval_count);
+  }
+  state.phase = ServicePhase::serving;
+  state.overload_history.reset();
+  state.slow_history.reset();
+  return state;
+}
+
 }  // namespace
 
 DegradationState advance_degradation(DegradationState state, const ClusterSample& sample) {
@@ -141,6 +198,21 @@ DegradationState advance_degradation(DegradationState state, const ClusterSample
   if (sample.local.majority_round_trip > Duration::zero()) {
     state.min_majority_round_trip =
         std::min(state.min_majority_round_trip, sample.local.majority_round_trip);
+  }
+  state.excess_session_count = sample.may_degrade ? count_excess_sessions(sample) : 0;
+  const bool is_overloaded =
+      record_evidence(state.overload_history, state.excess_session_count > 0);
+  if (state.phase == ServicePhase::rebalancing) {
+    return advance_rebalancing(state, sample);
+  }
+  if (state.rebalancing_holdoff_count > 0) {
+    --state.rebalancing_holdoff_count;
+  } else if (is_overloaded && state.excess_session_count > 0 &&
+             state.phase == ServicePhase::serving) {
+    state.phase = ServicePhase::rebalancing;
+    state.rebalancing_interval_count = 0;
+    state.initial_session_count = sample.local.active_session_count;
+    return state;
   }
   if (state.phase != ServicePhase::serving) {
     const bool has_faster_majority = has_majority(sample, [&state](const ServiceSample& peer) {
@@ -167,7 +239,8 @@ DegradationState advance_degradation(DegradationState state, const ClusterSample
     state.slow_session_count = 0;
     state.slow_disk_wait = Duration::zero();
   }
-  const bool is_interval_slow = sample.may_degrade && is_slow(state, sample);
+  const bool is_interval_slow =
+      sample.may_degrade && state.excess_session_count == 0 && is_slow(state, sample);
   if (is_interval_slow) {
     state.slow_request_wait =
         std::max(state.slow_request_wait, compute_avoidable_wait(state, sample));

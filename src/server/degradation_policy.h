@@ -56,6 +56,8 @@ struct ClusterSample {
 
 enum class ServicePhase : std::uint8_t {
   serving,
+  // The node has more than its share of the load, and sends a part of its clients away.
+  rebalancing,
   degraded,
   // The node admits logins at a limited rate, and still fails its health checks.
   returning,
@@ -68,6 +70,7 @@ struct DegradationState {
   static constexpr int min_recovery_interval_count = 15;
   static constexpr int max_recovery_interval_count = 480;
   static constexpr int return_interval_count = 10;
+  static constexpr int max_rebalancing_interval_count = 10;
   // After this many intervals of service, the next degradation is not a relapse.
   static constexpr int relapse_interval_count = 600;
 
@@ -76,6 +79,8 @@ struct DegradationState {
   int interval_count = relapse_interval_count;
   // The node was slow, and its peers had room.
   History slow_history;
+  // The node was slow with more than its share of the load.
+  History overload_history;
   // No majority of the nodes served its clients faster than this node had.
   History shortage_history;
   // Rises in each interval in which the degraded node is healthy, and falls in the others.
@@ -84,6 +89,14 @@ struct DegradationState {
   int required_recovery_score = min_recovery_interval_count;
   // The intervals for which the node cannot degrade, after its peers have not coped.
   int holdoff_interval_count = 0;
+  // The same for rebalancing, after the clients have not moved. It doubles each time.
+  int rebalancing_holdoff_count = 0;
+  int next_rebalancing_holdoff_count = min_recovery_interval_count;
+  // In the last interval, the active sessions that were beyond the node's share and slowed it.
+  std::uint64_t excess_session_count = 0;
+  // The active sessions when the rebalancing began, and the intervals since.
+  std::uint64_t initial_session_count = 0;
+  int rebalancing_interval_count = 0;
   // The highest values of the slow intervals that have led to the degradation.
   Duration slow_request_wait{0};
   std::uint64_t slow_session_count = 0;

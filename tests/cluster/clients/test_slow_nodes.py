@@ -19,6 +19,8 @@ CLIENT_COUNT = 40
 NODE_NAME_QUERY = "SELECT name FROM quorate.nodes WHERE is_local"
 CLOSE_MESSAGE = "terminating connection because the node is slow"
 REFUSAL_MESSAGE = "FATAL:  the node is slow"
+# One call, in which the SQL thread does not yield.
+UNINTERRUPTED_QUERY = "SELECT md5(repeat(random()::text, 4000000))"
 BINDING_STATEMENTS = {
     "BEGIN": "ROLLBACK",
     "SELECT pg_advisory_lock(1)": "SELECT pg_advisory_unlock(1)",
@@ -158,6 +160,29 @@ def test_node_degrades_when_its_link_becomes_slower_than_its_neighbors(create_cl
         cluster.run_emulator("set", "--site", "east", "--round-trip-ms", 400)
         wait_until(lambda: clients.count_errors(CLOSE_MESSAGE), "a session is closed")
         assert [is_degraded(each) for each in cluster.nodes] == [True, False, False]
+
+
+@pytest.mark.exclusive
+def test_overloaded_node_sends_away_only_the_clients_beyond_its_share(create_cluster):
+    cluster, node = start_cluster(create_cluster, settings={"sql_thread_count": 1})
+
+    def occupy_sql_thread(_, stop_event):
+        with node.open_connection() as connection:
+            connection.execute("SELECT pg_advisory_lock_shared(0)")
+            while not stop_event.is_set():
+                connection.execute(UNINTERRUPTED_QUERY)
+
+    with (
+        Clients(format_host_list(cluster), 80).run_clients() as clients,
+        Clients(cluster.nodes[1].get_connection_string(), 5).run_clients(),
+        Clients(cluster.nodes[2].get_connection_string(), 20).run_clients(),
+        run_threads(1, occupy_sql_thread),
+    ):
+        wait_until(lambda: clients.node_names.count(node.name) <= 70, "some clients move")
+        wait_until(lambda: not is_degraded(node), "the node admits clients again")
+        assert clients.node_names.count(node.name) >= 20
+    assert "the node is overloaded" in node.read_log()
+    assert "the node is slow" not in node.read_log()
 
 
 def test_session_is_closed_only_once_nothing_binds_it_to_the_node(create_cluster):

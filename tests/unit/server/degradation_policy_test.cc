@@ -143,6 +143,71 @@ TEST_F(DegradationPolicyTest, SlowLinkDegradesOnlyIfItWasFasterAndItsSiteStillIs
   EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
 }
 
+class RebalancingTest : public DegradationPolicyTest {
+ protected:
+  RebalancingTest() {
+    sample_.serving_peers.resize(3);
+    set_load(4000, 100ms);
+  }
+
+  void set_load(std::uint64_t session_count, Duration wait) {
+    sample_.local = healthy_sample;
+    sample_.local.active_session_count = session_count;
+    sample_.local.request_count = 5 * session_count;
+    sample_.local.request_wait = wait;
+  }
+};
+
+TEST_F(RebalancingTest, NodeWithItsNeighborsClientsShedsOnlyUntilItIsFast) {
+  sample_.local.utilization_percent = 100;
+  ASSERT_EQ(count_intervals_in_phase(), 4);
+  ASSERT_EQ(state_.phase, rebalancing);
+  EXPECT_EQ(state_.excess_session_count, 1500);
+  set_load(3500, 10ms);
+  ASSERT_EQ(run_intervals(1), rebalancing);
+  EXPECT_EQ(state_.excess_session_count, 1125);
+  set_load(3100, 9ms);
+  ASSERT_EQ(run_intervals(1), rebalancing);
+  EXPECT_EQ(state_.excess_session_count, 0);
+  ASSERT_EQ(run_intervals(1), serving);
+  expect_no_degradation();
+}
+
+TEST_F(RebalancingTest, NodeThatIsStillSlowWithItsShareDegrades) {
+  ASSERT_EQ(run_intervals(4), rebalancing);
+  set_load(2500, 100ms);
+  ASSERT_EQ(run_intervals(2), serving);
+  EXPECT_EQ(run_intervals(4), degraded);
+}
+
+TEST_F(RebalancingTest, PausedHostDegradesWhateverItsShare) {
+  sample_.local.timer_delay = 60ms;
+  EXPECT_EQ(run_intervals(4), degraded);
+}
+
+TEST_F(RebalancingTest, OnlyLoadedNodeKeepsItsClients) {
+  sample_.serving_peers.assign(3, idle_sample);
+  expect_no_degradation();
+}
+
+TEST_F(RebalancingTest, HalfOfThePeersMustHaveRoom) {
+  sample_.serving_peers[0].request_wait = 26ms;
+  sample_.serving_peers[1].free_session_count = 0;
+  expect_no_degradation();
+  sample_.serving_peers[1] = healthy_sample;
+  EXPECT_EQ(run_intervals(4), rebalancing);
+}
+
+TEST_F(RebalancingTest, ClientsThatDoNotMoveAreDisturbedEverLessOften) {
+  ASSERT_EQ(run_intervals(4), rebalancing);
+  for (const int holdoff_count : {15, 30, 60, 120, 240, 480, 480}) {
+    EXPECT_EQ(count_intervals_in_phase(), DegradationState::max_rebalancing_interval_count);
+    ASSERT_EQ(state_.phase, serving);
+    EXPECT_EQ(count_intervals_in_phase(), holdoff_count + 1);
+    ASSERT_EQ(state_.phase, rebalancing);
+  }
+}
+
 TEST_F(DegradationPolicyTest, NodeWithFewActiveSessionsKeepsThem) {
   sample_.local.active_session_count = 19;
   expect_no_degradation();
