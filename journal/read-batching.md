@@ -49,7 +49,13 @@ A loop wakes up at most every 0.7 ms, while 32 of its sessions wait for the disk
 
 The rate of reads alone would be the wrong condition: one scan of a secondary index reads 6,000 times a second, and would take five times as long. So sessions are counted, and one with more than 8 waits in a window ends the batching.
 
+## Finding the block
+
+A binary search of a file's index missed the processor's caches at most of its steps. It now interpolates first, and searches 32 entries if they enclose the key. In one profile that alternated both, the search fell from 1.6 to 1.0 us per write.
+
 ## Tried without a gain
+
+**Testing a filter's planes without branches,** three and then the rest, so that their cache misses overlap: 0.9 us per write against 0.7.
 
 **Refilling the ring within a turn.** Its 32 slots are freed only between turns, which we blamed for waits of 35 to 50 ms on a node that had taken over its neighbour's clients. Switched every 5 s on five machines with 33 GB at 90,000 writes a second, it
 took the mean wait for the disk from 1.2 to 1.0 ms on the calmest node, and that of a whole request from 2.4 to 2.7. The long waits coincided with steal and stalls of the host's disk.

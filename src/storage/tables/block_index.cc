@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/prefetch.h"
+
 namespace quorate::tables {
 namespace {
 
@@ -73,10 +75,31 @@ std::size_t BlockIndex::find_block(std::string_view key) const {
   key.remove_prefix(common_prefix_.size());
   const std::uint64_t key_head = make_head(key);
   const std::string_view key_tail = key.substr(std::min(key.size(), head_size));
-  const auto first_greater = std::ranges::partition_point(heads_, [&](const std::uint64_t& head) {
-    return head != key_head ? head < key_head : get_tail(&head - heads_.data()) <= key_tail;
-  });
-  return first_greater - heads_.begin();
+  const auto first_greater =
+      std::ranges::partition_point(select_heads(key_head), [&](const std::uint64_t& head) {
+        return head != key_head ? head < key_head : get_tail(&head - heads_.data()) <= key_tail;
+      });
+  return std::to_address(first_greater) - heads_.data();
+}
+
+// Interpolates, because a binary search of all heads misses the processor's caches many times in a
+// row.
+std::span<const std::uint64_t> BlockIndex::select_heads(std::uint64_t key_head) const {
+  constexpr std::size_t max_distance = 16;
+  if (heads_.size() <= 2 * max_distance || key_head <= heads_.front() ||
+      key_head >= heads_.back()) {
+    return heads_;
+  }
+  const double share = static_cast<double>(key_head - heads_.front()) /
+                       static_cast<double>(heads_.back() - heads_.front());
+  const auto index =
+      std::clamp(static_cast<std::size_t>(share * static_cast<double>(heads_.size())), max_distance,
+                 heads_.size() - max_distance);
+  const std::span window(&heads_[index - max_distance], 2 * max_distance);
+  prefetch_bytes(window.data(), window.size_bytes());
+  prefetch_bytes(&offsets_[index - max_distance], window.size() * sizeof(offsets_[0]));
+  return {key_head > window.front() ? window.data() : heads_.data(),
+          key_head < window.back() ? window.data() + window.size() : heads_.data() + heads_.size()};
 }
 
 std::uint64_t BlockIndex::estimate_offset(std::string_view key) const {

@@ -48,6 +48,8 @@ class BlockIndex {
   }
 
  private:
+  // All heads before the result are less than key_head, and all after it are greater.
+  [[nodiscard]] std::span<const std::uint64_t> select_heads(std::uint64_t key_head) const;
   [[nodiscard]] std::string_view get_tail(std::size_t separator_index) const;
 
   std::string common_prefix_;
