@@ -199,3 +199,43 @@ entries has read would expire. Write-sets then join the same batch. Certifying t
 The applier descended the tree twice for each key, once only to prefetch. Using the first descent's leaf took `storage_benchmark` from 0.91 / 0.80 to 0.57 / 0.60 us per write-set in simultaneous pairs, and five appliers from 14 or 15 to 12 or 13 us per
 write at 60,000 a second, and from 10 to 8 at 120,000. The rest at 60,000 is 43 us for the protocol and network threads, 12 to 14 for the log, and 13 to 19 for flushes and merges. The kernel has 46% of the first and 88% of the second, and
 compression 10% of the first. **The pipeline's cost was not halved;** no variant above saved more than 2 us at that rate.
+
+## The price of longer batch intervals
+
+With compiled requests, the protocol, network, log and apply threads take 58 of a write's 138 us at the peak, and flushes and merges 10. A profile by thread found nothing that one change could remove. At 40,000 writes a second on a busy machine, in us per write:
+
+| Part | Four followers | Sequencer | Five logs | Five appliers |
+|---|---|---|---|---|
+| Sleeping, and waking other threads | 4.3 | about 1.8 | 4.3 | 1.4 |
+| Sending and receiving datagrams | 2.7 | 1.0 | | |
+| Zstandard; encryption | 1.9; 0.9 | 1.4; 0.4 | | |
+| Certification; insertion | | 1.5 | | 4.1 |
+| All | 17.4 | 9.6 | 7.4 | 7.5 |
+
+Five nodes with 3 million parcels then ran at 60,000 writes a second on an otherwise idle 32-core virtual machine, and switched between these variants every second, nine times each. Cells are medians. The p99 is over all sites, so it is mostly the west's.
+In the second run the host withheld six processors.
+
+| Variant | Those four threads, us per write | Write p50 / p99, ms | Second run: us | p99 |
+|---|---|---|---|---|
+| **Batches every 1 ms** | 58.0 | 15.4 / 24.6 | 56.5 | 38.4 |
+| Every 1.5 ms | 49.4 | 16.0 / 25.2 | 54.5 | 38.1 |
+| Every 2 ms | 44.1 | 16.6 / 26.0 | 50.5 | 39.7 |
+| 1.5 ms, and the west's one message per batch triggers it | 48.3 | 16.1 / 25.6 | 53.3 | 37.9 |
+| That, and submissions below 16 KiB are not compressed | 47.5 | 16.0 / 25.5 | 51.6 | 37.6 |
+| That, and the other nodes submit every 1 ms | 46.4 | 16.3 / 25.6 | 51.8 | 38.4 |
+| 2 ms, with the trigger and without that compression | 42.9 | 16.6 / 26.5 | 49.5 | 39.4 |
+
+**The aim of 45 us with flushes and merges is missed.** Each 9 to 10 us cost at least 0.6 ms. The west's p99 is 25.5 against a target of 27, and even 2 ms would leave the servers at about 122 us against 100. So the interval stays at 1 ms.
+
+I had expected the trigger to pay for 1.5 ms, since the west then waits for one interval instead of two. It gains nothing. The median rises by twice the added wait, presumably because a larger batch takes longer in every stage.
+
+Zstandard's parameters, on 500 captured batches of 16 kB:
+
+| | Share of the bytes | Compression; decompression, us per entry |
+|---|---|---|
+| **Level 1** | 0.65 | 1.20; 0.28 |
+| With matches of 7 bytes and a hash table of 1,024 entries | 0.67 | 0.84; 0.27 |
+| Entropy coding almost alone | 0.79 | 0.36; 0.25 |
+| Level -1, without entropy coding | 0.86 | 0.96; 0.09 |
+
+None saves 1 us per write, and each sends more packets.

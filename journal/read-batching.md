@@ -70,3 +70,5 @@ took the mean wait for the disk from 1.2 to 1.0 ms on the calmest node, and that
 | As built, with twice the memory | 13% | 22% | 28% |
 
 The best is 0.05 of 1.3 reads per write. The model's counters were exact and free; real ones would take a fifteenth of the cache and a cache miss per flushed row on five nodes. It was not built.
+
+**Cold caches.** After a restart, the capped node read 13.7 times per write in its first half second under load, 1.5 times in the next, and then 1.2 times, as before the restart. Nothing was changed. Larger filters load for longer, which was not measured.
