@@ -45,6 +45,9 @@ Independent testing (a model) found three faults in the first build.
 - A parent that was deleted and inserted again failed the certification. A rejected commit now waits for its grants, and is submitted again from a later snapshot.
   For the same reason, a snapshot that precedes the grant gives no error between statements.
 
+The same testing found an older fault: a change of a child table aborted every open writer of its parent, whose write plan had listed the incoming foreign keys. A statement that cannot remove a key now omits them.
+The others could lock the child against schema changes, but a long migration of any child would then stop those writers for its whole duration, instead of aborting the few that are open at its commit. That was not built.
+
 ## Checks
 
 `tests/model/pending_inserts.pml` has 277,054 states, and fails without each of five rules. It does not cover cached locks, on which no commit depends.

@@ -20,6 +20,10 @@ bool yields_each_row_once(const PlanNode& node) {
 
 // Whether `modify` may delete a row, or change a column that a foreign key references.
 bool can_remove_referenced_key(const ModifyNode& modify, const Catalog& catalog) {
+  if (modify.write_plan != nullptr &&
+      modify.write_plan->cause == ModificationCause::key_preserving_statement) {
+    return false;
+  }
   const auto can_remove_key = [&](const ModifyAction& action) {
     if (action.command != CommandKind::update) {
       return action.command == CommandKind::remove;

@@ -22,6 +22,27 @@ bool has_default(const Domain& domain, StatementContext& context) {
          is_domain_type(value->type);
 }
 
+// Decided without the definitions of the referencing tables.
+bool may_remove_unique_key(const ModifyNode& modify) {
+  const Relation& table = *modify.table;
+  const auto may_remove_key = [&table](const ModifyAction& action) {
+    if (action.command != CommandKind::update) {
+      return action.command == CommandKind::remove;
+    }
+    const auto may_change_key = [&](const IndexKey& key) {
+      return key.column && (action.values[*key.column] != nullptr ||
+                            table.columns[*key.column].generation == ColumnGeneration::stored);
+    };
+    // A trigger can change any column, and a row can leave its partition.
+    return !table.triggers.empty() || table.partitioning ||
+           std::ranges::any_of(table.indexes, [&](const Index& index) {
+             return index.is_unique && std::ranges::any_of(index.keys, may_change_key);
+           });
+  };
+  return std::ranges::any_of(modify.actions, may_remove_key) ||
+         (modify.conflict_action && may_remove_key(*modify.conflict_action));
+}
+
 }  // namespace
 
 LoweredQuery QueryLowering::lower_modification(const Modification& modification) {
@@ -48,6 +69,13 @@ LoweredQuery QueryLowering::lower_modification(const Modification& modification)
     target.node.actions.push_back(lower_action(modification.actions[0], target));
   }
   add_action_policies(target);
+  if (const Relation& table = *target.node.table; table.kind != RelationKind::view) {
+    target.node.write_plan = create_write_plan(table,
+                                               may_remove_unique_key(target.node)
+                                                   ? ModificationCause::statement
+                                                   : ModificationCause::key_preserving_statement,
+                                               context_);
+  }
   LoweredQuery query{make_node(std::move(target.node), {std::move(input)})};
   const ScopedAssignment definitions(level_->uses_definitions, true);
   for (const NamedValue& column : level_->query.targets) {
@@ -167,9 +195,6 @@ QueryLowering::ModifyTarget QueryLowering::lower_target(const Relation& relation
   ModifyTarget target{
       .node = {.command = command,
                .table = &relation,
-               .write_plan =
-                   is_view ? nullptr
-                           : create_write_plan(relation, ModificationCause::statement, context_),
                .view_triggers = is_view ? create_trigger_plan(relation, context_) : nullptr},
       .old_row = make_table_range(relation, alias, /*needs_indexes=*/true),
       .new_row = make_table_range(relation, alias, /*needs_indexes=*/false),

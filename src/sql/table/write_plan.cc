@@ -115,7 +115,10 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
     if (!table.partitioning) {
       plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
     }
-    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table, routing_table);
+    if (cause != ModificationCause::key_preserving_statement) {
+      plan.incoming_foreign_keys =
+          list_incoming_foreign_keys(*context.catalog, table, routing_table);
+    }
     const auto is_disabled = [&](const ForeignKey& foreign_key) {
       return table.ignores_foreign_keys &&
              std::ranges::count(table.enforced_foreign_key_oids, foreign_key.constraint->oid) == 0;

@@ -22,6 +22,9 @@ class ChangeCapture;
 enum class ModificationCause : std::uint8_t {
   // INSERT, UPDATE, DELETE or MERGE.
   statement,
+  // One that neither deletes a row nor changes a unique key, and so depends on no referencing
+  // table.
+  key_preserving_statement,
   copy,
   referential_action,
   // CREATE TABLE AS.
