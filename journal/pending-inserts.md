@@ -40,10 +40,11 @@ the lock table shows a waiter. A pending request passes waiters, and is submitte
 Independent testing (a model) found three faults in the first build.
 
 - A later insert was granted while an earlier one waited, so blocks that used parents in one order got 40P01, four times in 20 s. Each request now names its predecessor, and
-  the sequencer refuses it unless that is granted. The block asks again, in order, when it next needs the locks.
+  the sequencer refuses it unless that is granted. The node submits it again after that grant. At first the block did, at its next statement, which left an idle block without its locks.
 - The absence of a locked key did not always prove a violation. A referenced unique key can pass to another row, and a deferred check can still find its parent. Both kinds now wait.
 - A parent that was deleted and inserted again failed the certification. A rejected commit now waits for its grants, and is submitted again from a later snapshot.
   For the same reason, a snapshot that precedes the grant gives no error between statements.
+- The merge of a block's temporary objects at its commit replaced the snapshot without the comparison, found by reading. That is now part of `replace_snapshot`.
 
 The same testing found an older fault: a change of a child table aborted every open writer of its parent, whose write plan had listed the incoming foreign keys. A statement that cannot remove a key now omits them.
 The others could lock the child against schema changes, but a long migration of any child would then stop those writers for its whole duration, instead of aborting the few that are open at its commit. That was not built.

@@ -190,6 +190,7 @@ bool LockClient::handle_marker(std::string_view payload) {
     if (report.is_complete) {
       acquisitions = reconcile_requests();
     }
+    take_refused_requests(acquisitions);
   }
   if (!orphan_numbers.empty()) {
     submit_release(std::move(orphan_numbers));
@@ -210,6 +211,11 @@ bool LockClient::handle_own_event(const LockEvent& event) {
   }
   OwnRequest& own = entry->second;
   LockTicket& ticket = *own.ticket;
+  if (event.state == LockState::unavailable && own.acquisition.preceding_number != 0 &&
+      ticket.state < LockState::granted) {
+    refused_numbers_.insert(event.id.number);
+    return true;
+  }
   // The origin submits a request again if its entry has ended with its epoch.
   if (ticket.awaits_report && (!event.request || event.request->epoch != ticket.epoch)) {
     abandon_request(event.id.number);
@@ -226,6 +232,28 @@ bool LockClient::handle_own_event(const LockEvent& event) {
   }
   set_state(event.id.number, event.state);
   return true;
+}
+
+void LockClient::take_refused_requests(std::vector<LockAcquisition>& acquisitions) {
+  std::set<std::uint64_t> taken_numbers;
+  for (const std::uint64_t number : std::exchange(refused_numbers_, {})) {
+    const auto own = requests_.find(number);
+    if (own == requests_.end()) {
+      continue;
+    }
+    LockAcquisition& acquisition = own->second.acquisition;
+    const auto preceding = requests_.find(acquisition.preceding_number);
+    if (preceding == requests_.end() || preceding->second.ticket->state == LockState::granted) {
+      acquisition.preceding_number = 0;
+    } else if (!taken_numbers.contains(acquisition.preceding_number)) {
+      refused_numbers_.insert(number);
+      continue;
+    }
+    // The waiters are no longer those of one round trip.
+    acquisition.passes_waiters = false;
+    taken_numbers.insert(number);
+    acquisitions.push_back(acquisition);
+  }
 }
 
 void LockClient::handle_grant_notice(const GrantNotice& notice) {

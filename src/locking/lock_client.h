@@ -173,6 +173,8 @@ class LockClient {
   // These require mutex_.
   // Returns false if this node does not want the event's request, or no longer.
   bool handle_own_event(const LockEvent& event);
+  // Appends the requests of refused_numbers_ that can now be submitted again.
+  void take_refused_requests(std::vector<LockAcquisition>& acquisitions);
   void erase_decided_successors();
   void update_copy(const LockEvent& event);
   void set_state(std::uint64_t number, LockState state);
@@ -193,6 +195,8 @@ class LockClient {
   OwnerNumbers due_releases_;
   // The results of reserve_successor(). Some may have been decided since.
   std::set<std::uint64_t> successor_numbers_;
+  // The requests that have arrived before the grant of their LockAcquisition::preceding_number.
+  std::set<std::uint64_t> refused_numbers_;
   // By table key. The methods are in cached_locks.cc.
   std::map<std::string, CachedLock> cached_locks_;
   // A request without a boot is one of this node's, and no report has listed it yet.

@@ -37,8 +37,9 @@ struct LockAcquisition {
   std::string read_set;
   // From cluster version 6: it waits only for holders.
   bool passes_waiters = false;
-  // From that version too. Unless it is zero, the request is `unavailable` unless the same client's
-  // request with this number is granted.
+  // From that version too. Unless it is zero, the request enters the table only once the same
+  // client's request with this number is granted. The sequencer refuses it until then, and
+  // LockClient submits it again.
   std::uint64_t preceding_number = 0;
   // Not encoded. Unless it is empty, the request accepts a TransferOffer of this row.
   std::string transfer_key;

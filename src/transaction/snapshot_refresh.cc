@@ -69,12 +69,12 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   } else if (!replay_changed_commands(latest)) {
     compare_with_snapshot(*latest);
   }
-  locks.get_pending_inserts().follow_snapshot(*latest);
   replace_snapshot(std::move(latest));
   return true;
 }
 
 void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
+  locks.get_pending_inserts().follow_snapshot(*latest);
   ++services.counters.refresh_count;
   if (merges_schema_changes() && latest->get_catalog_version() != snapshot->get_catalog_version()) {
     has_passed_catalog_changes = true;

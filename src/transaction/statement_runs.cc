@@ -69,7 +69,7 @@ void move_within_statement(Transaction::State& state) {
   }
   ReadCommittedState& read_committed = *state.read_committed;
   validate_lasting_reads(state, *latest, read_committed.write_deadlines.get_earliest_expiry());
-  state.locks.get_pending_inserts().follow_snapshot(*latest);
+  state.locks.get_pending_inserts().validate_keys(*latest);
   // From here on, the rows of the finished queries may change, and so they may expire.
   read_committed.write_reads.clear_expiries();
   read_committed.write_reads.add_expiries(read_committed.write_deadlines);

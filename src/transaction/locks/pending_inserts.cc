@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <span>
-#include <tuple>
 
 #include "transaction/snapshot_reads.h"
 
@@ -78,9 +77,7 @@ bool PendingInserts::try_submit_request(const LockAcquisition& acquisition) {
     return false;
   }
   ++transaction_.services.counters.pending_insert_count;
-  const std::uint64_t position = handle->get_number();
-  inserts_.push_back(
-      {{std::move(handle), request}, position, std::exchange(statement_parents_, {})});
+  inserts_.push_back({{std::move(handle), request}, std::exchange(statement_parents_, {})});
   return true;
 }
 
@@ -112,7 +109,7 @@ void PendingInserts::follow_snapshot(const Snapshot& snapshot) {
     }
     if (insert.grant_sequence_number && insert.lock.handle->is_granted() &&
         insert.grant_sequence_number <= snapshot.get_sequence_number()) {
-      held_locks_.add_lock(std::exchange(insert.lock, {}), insert.position);
+      held_locks_.add_lock(std::exchange(insert.lock, {}));
     }
   }
   std::erase_if(inserts_, [](const Insert& insert) { return insert.lock.handle == nullptr; });
@@ -120,12 +117,7 @@ void PendingInserts::follow_snapshot(const Snapshot& snapshot) {
 
 bool PendingInserts::wait_for_requests(std::size_t insert_count) {
   for (Insert& insert : std::span(inserts_).first(insert_count)) {
-    std::shared_ptr<LockHandle>& handle = insert.lock.handle;
-    if (requester_.wait_for_decision(*handle) == LockState::unavailable) {
-      handle = requester_.submit_request({insert.lock.request});
-      std::ignore = requester_.wait_for_decision(*handle);
-    }
-    throw_if_lock_failed(std::max(handle->get_ticket().state.load(), LockState::waiting));
+    throw_if_lock_failed(requester_.wait_for_decision(*insert.lock.handle));
     insert.grant_sequence_number = transaction_.get_latest_snapshot()->get_sequence_number();
   }
   return insert_count > 0;

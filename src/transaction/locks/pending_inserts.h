@@ -62,7 +62,7 @@ class PendingInserts {
 
   [[nodiscard]] bool is_empty() const { return inserts_.empty(); }
   [[nodiscard]] std::uint64_t get_position() const {
-    return inserts_.empty() ? 0 : inserts_.back().position;
+    return inserts_.empty() ? 0 : inserts_.back().lock.handle->get_number();
   }
   void release_locks_after(std::uint64_t position);
   [[nodiscard]] std::vector<LockHandle*> list_handles() const;
@@ -71,8 +71,6 @@ class PendingInserts {
   using ConstraintIds = std::map<std::string, std::uint32_t>;
   struct Insert {
     HeldLock lock;
-    // The number of its first request.
-    std::uint64_t position = 0;
     ConstraintIds parents;
     // What this node had applied when it first saw the grant. Zero until then.
     SequenceNumber grant_sequence_number;
@@ -87,7 +85,7 @@ class PendingInserts {
   RunningTransaction& transaction_;
   LockRequester& requester_;
   HeldLocks& held_locks_;
-  // In the order of their requests. The sequencer refuses one whose predecessor it has not granted.
+  // In the order of their requests. Each is granted only after its predecessor.
   std::vector<Insert> inserts_;
   ConstraintIds statement_parents_;
 };

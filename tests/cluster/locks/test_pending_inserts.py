@@ -229,7 +229,7 @@ def test_race_with_unknown_rival_fails_a_later_statement(start_cluster):
         rival.execute(f"{BEGIN}; {lock.format(98)}")
         initial_count = get_count()
         with ThreadPoolExecutor(1) as executor:
-            statements = f"{BEGIN}; {insert.format(98)}; {insert.format(99)}; SELECT; COMMIT"
+            statements = f"{BEGIN}; {insert.format(98)}; {insert.format(99)}"
             call = executor.submit(try_execute, block, statements)
             wait_until(
                 lambda: rival.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount,
@@ -239,9 +239,26 @@ def test_race_with_unknown_rival_fails_a_later_statement(start_cluster):
             time.sleep(0.2)
             rival.execute(f"{lock.format(99)}; COMMIT")
             assert call.result().sqlstate == SUCCESS
+        wait_until(
+            lambda: try_execute(rival, f"{lock.format(99)} NOWAIT").sqlstate == "55P03",
+            "the idle block has locked its second parent",
+        )
+        assert try_execute(block, "COMMIT").message == "COMMIT"
         return is_pending
 
     wait_until(has_ordered_parents, "a second insert is pending behind one that waits")
+
+    def has_checked_parent_in_merge():
+        """The commit merges the block's temporary table with the rival's schema change."""
+        cache_table_locks(block, get_count, insert.format(1))
+        depot, initial_count = next(depots), get_count()
+        block.execute(f"{BEGIN}; CREATE TEMP TABLE drafts{depot} ()")
+        rival.execute(f"DELETE FROM depots WHERE id = {depot}; CREATE TABLE other{depot} ()")
+        assert try_execute(block, f"{insert.format(depot)}; COMMIT").sqlstate == "23503"
+        try_execute(block, "ROLLBACK")
+        return get_count() > initial_count
+
+    wait_until(has_checked_parent_in_merge, "an insert is pending beside a temporary table")
     results = {}
     for name, (statements, next_statement, _) in RACES.items():
         while (result := try_race(statements, next_statement)) is None:
