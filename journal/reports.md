@@ -28,6 +28,9 @@ application, copies a table through another node, and drops it. So the exception
 A statement that is long only by its time, or a routine that fills a temporary table, has no early retry. It loses once,
 takes no lock for that loss, and commits on the rerun's snapshot.
 
+In a `READ COMMITTED` block, the [speculative run](two-runs.md) validates its source, so a report of 0.9 s took 2.1 s. The same early retry now starts the final run, which
+validates nothing. That is limited to a plain `INSERT`, because a final run spends a round trip on each write of a trigger and on each group of updated rows.
+
 ## Bind of a writing function
 
 Bind opens the execution, and that frame was confirmed as a write without effect: one round trip for each `SELECT f($1)`.

@@ -1,5 +1,6 @@
 #include "sql/executor/long_write.h"
 
+#include <algorithm>
 #include <chrono>
 
 #include "sql/catalog/temporary_schema.h"
@@ -12,6 +13,18 @@ namespace {
 // A statement is long from either of these on. The first is in rows read sequentially.
 constexpr std::uint64_t min_long_work = 4096;
 constexpr Duration min_long_duration = std::chrono::milliseconds(100);
+
+// A block's speculative run validates its source, so a long one would run twice. The final run does
+// not, and locks the keys of such an INSERT with one request too.
+bool prefers_final_run(const PlanBody& body, const StatementContext& context) {
+  if (!context.is_in_block || !context.transaction->is_speculating()) {
+    return false;
+  }
+  const auto* modify = body.root->find_details<ModifyNode>();
+  return modify != nullptr && modify->command == CommandKind::insert && !modify->conflict_action &&
+         !modify->table->partitioning && modify->table->triggers.empty() && !body.calls_routine &&
+         std::ranges::none_of(body.common_tables, &CommonTable::is_writing);
+}
 
 }  // namespace
 
@@ -44,10 +57,9 @@ LongWriteScope::LongWriteScope(PlanInstance& instance)
   if (context.routine_depth != 0 || transaction.is_replay() || transaction.is_direct()) {
     return;
   }
-  // A block's speculative run certifies no source, and its final run is slower.
   const bool is_read_committed = SourceReadScope::is_permitted(transaction) && !context.is_in_block;
-  if (!is_read_committed && (targets.has_permanent_table || !targets.has_temporary_table))
-      [[likely]] {
+  if (!is_read_committed && (targets.has_permanent_table || !targets.has_temporary_table) &&
+      !prefers_final_run(instance.get_body(), context)) [[likely]] {
     return;
   }
   if (is_read_committed && !transaction.is_read_committed()) {

@@ -1,8 +1,10 @@
 """A report does not certify its source, and every other transaction still does."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cluster import wait_until
 from outcomes import SUCCESS, fetch_value, try_execute
 from sql_workloads import SET_LINEARIZABLE
 from wire_client import FLUSH, SYNC, WireClient, make_query, make_statement
@@ -167,6 +169,22 @@ def test_long_statement_leaves_no_gap_in_sequence(database):
         connection.execute("SET default_transaction_isolation = 'read committed'")
         connection.execute("INSERT INTO totals (amount) SELECT id FROM orders")
         assert fetch_value(connection, "SELECT max(id) FROM totals") == ROW_COUNT
+
+
+def test_long_insert_in_block_does_not_run_again_for_change_of_its_source(database):
+    holder, reporter = (database.node.open_connection(dbname=database.name) for _ in range(2))
+    with holder, reporter, ThreadPoolExecutor(1) as executor:
+        holder.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO depots VALUES (5, 0)")
+        reporter.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+        report = f"INSERT INTO depots SELECT 5, ({COUNT}) RETURNING amount"
+        future = executor.submit(fetch_value, reporter, report)
+        wait_until(
+            lambda: database.other.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount,
+            "the report waits for its key",
+        )
+        database.other.execute(INSERT_ORDER)
+        holder.execute("ROLLBACK")
+        assert future.result() == ROW_COUNT
 
 
 def test_report_on_distant_node_sees_every_acknowledged_commit(create_cluster):
