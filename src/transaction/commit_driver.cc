@@ -61,8 +61,9 @@ class CommitDriver {
   // Returns nullopt if pending updates, or with `resolves_inserts` pending inserts, must be
   // resolved first. Nothing has then been written.
   std::optional<CommitResult> run_protocol(bool resolves_inserts) {
-    // Those who have waited have changed its rows since.
-    if (locks_.get_implicit_locks().has_exceeded_wait_budget()) [[unlikely]] {
+    // Those who have waited have changed its rows since, which only a batch can make up for.
+    if (locks_.get_implicit_locks().has_exceeded_wait_budget() &&
+        workspace_.trace.find_batch() == no_command) [[unlikely]] {
       throw_conflict({});
     }
     if (!staging_) {
@@ -146,7 +147,7 @@ class CommitDriver {
     throw_if_interrupted(client_);
     ++services_.counters.revalidation_count;
     if (action.is_round) {
-      return run_round(action.forced_row_step);
+      return run_round(action);
     }
     if (!revalidator_) {
       revalidator_ = std::make_unique<Revalidator>(workspace_, services_.storage,
@@ -155,13 +156,13 @@ class CommitDriver {
     protocol_.handle_outcome(revalidator_->decide_outcome(action.reads));
   }
 
-  void run_round(std::size_t forced_row_step) {
+  void run_round(const CommitProtocol::Revalidate& action) {
     if (!rounds_) {
       rounds_ = std::make_unique<RowRounds>(
           workspace_, locks_.get_implicit_locks(), *row_replayer_,
           staging_ ? staging_->get_fragment_prefix() : std::string(key_space_end));
     }
-    Outcome outcome = rounds_->run_round(forced_row_step);
+    Outcome outcome = rounds_->run_round(action.forced_row_step, action.max_locked_row_count);
     run_on_reader_thread([&] { protocol_.handle_outcome(std::move(outcome)); });
   }
 
@@ -171,7 +172,9 @@ class CommitDriver {
     if (ImplicitLocks& implicit_locks = locks_.get_implicit_locks();
         !implicit_locks.holds_intervals()) {
       implicit_locks.lock_intervals(
-          cover_rows(action.keys.get_intervals()), lifetime, lifetime, {},
+          action.keys ? cover_rows(action.keys->get_intervals())
+                      : implicit_locks.cover_keys(protocol_.get_conflicting_key()),
+          lifetime, lifetime, {},
           action.has_wait_budget ? implicit_locks.take_wait_budget() : Duration::zero());
     }
     protocol_.handle_outcome({});

@@ -19,7 +19,11 @@ constexpr int max_replay_resubmission_count = 16;
 constexpr std::size_t min_large_key_count = 16'384;
 constexpr std::size_t max_contended_key_count = 8;
 constexpr int max_round_count = 32;
-constexpr int max_round_lock_count = 4;
+constexpr int max_round_lock_count = 6;
+// The later ones are kept, so that other batches cannot starve this one.
+constexpr int max_released_lock_count = 3;
+// More changes behind a lock are those of another bulk commit, and take longer than a new lock.
+constexpr std::size_t max_locked_round_row_count = 1024;
 // A round of so few rows takes less time than the grant of a lock.
 constexpr std::size_t max_short_round_row_count = 256;
 // While the rounds shrink, more is staged. Other commits wait while the lock's holder sends it.
@@ -88,9 +92,11 @@ CommitProtocol::Action CommitProtocol::take_action() {
     }
     case Phase::revalidating:
       return Revalidate{.is_round = has_begun_rounds_,
-                        .forced_row_step = forced_round_count_ > 0 ? forced_round_count_ + 1UL : 0};
+                        .forced_row_step = forced_round_count_ > 0 ? forced_round_count_ + 1UL : 0,
+                        .max_locked_row_count = get_max_locked_row_count()};
     case Phase::locking:
-      return LockKeys{get_certified_keys(), has_begun_rounds_};
+      return LockKeys{staged_ ? std::optional(staged_->get_certified_keys()) : std::nullopt,
+                      has_begun_rounds_};
     case Phase::replaying:
       return SubmitReplay{encode_replay_request()};
     case Phase::replaying_rows:
@@ -294,8 +300,10 @@ void CommitProtocol::handle_round_outcome(Outcome outcome) {
 CommitProtocol::Phase CommitProtocol::choose_phase_after_round() {
   const RowReplacements& replacements = *workspace_.replacements;
   const std::size_t row_count = replacements.replayed_row_count;
-  const bool is_shrinking = 4 * row_count < 3 * std::exchange(previous_round_row_count_, row_count);
-  const bool was_locked = std::exchange(is_round_locked_, false);
+  const bool is_shrinking =
+      4 * row_count < 3 * std::exchange(previous_round_row_count_, row_count) ||
+      replacements.has_released_lock;
+  const bool was_locked = std::exchange(is_round_locked_, false) && !replacements.has_released_lock;
   const bool is_forced = forced_round_count_ > 0;
   forced_round_count_ -= is_forced ? 1 : 0;
   if (++round_count_ > max_round_count ||
@@ -324,22 +332,10 @@ CommitProtocol::Phase CommitProtocol::choose_phase_after_round() {
   return ++round_lock_count_ > max_round_lock_count ? Phase::finished : Phase::locking;
 }
 
-KeyIntervalSet CommitProtocol::get_certified_keys() const {
-  std::vector<KeyInterval> intervals;
-  if (staged_) {
-    intervals = staged_->get_written_keys().get_intervals();
-  } else {
-    for (auto reader = workspace_.writes.get_index().read_entries();
-         const auto entry = reader.read_next();) {
-      intervals.push_back(KeyInterval::from_read({.key = entry->key}));
-    }
-  }
-  workspace_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
-    if (read.kind != ReadKind::existence) {
-      intervals.push_back(KeyInterval::from_read(read));
-    }
-  });
-  return KeyIntervalSet(std::move(intervals));
+std::size_t CommitProtocol::get_max_locked_row_count() const {
+  return is_round_locked_ && round_lock_count_ <= max_released_lock_count
+             ? max_locked_round_row_count
+             : SIZE_MAX;
 }
 
 std::string CommitProtocol::encode_replay_request() const {
@@ -475,9 +471,11 @@ void CommitProtocol::handle_conflict(Verdict verdict) {
   }
 }
 
+// With `if_hot` the origin can run the transaction again. If it then fails, as a resend does, that
+// takes no further round trip.
 void CommitProtocol::handle_retained_conflict(Verdict verdict) {
   record_conflict(std::move(verdict));
-  phase_ = options_.replay_policy != ReplayPolicy::never &&
+  phase_ = options_.replay_policy > ReplayPolicy::if_hot &&
                    is_row_key(last_conflict_.conflicting_key) && select_commands(true)
                ? Phase::replaying
                : Phase::revalidating;

@@ -52,13 +52,15 @@ class CommitProtocol {
   struct Revalidate {
     // Encoded reads. Nullopt stands for all that the transaction certifies.
     std::optional<std::string> reads;
-    // It is RowRounds::run_round(), with the following argument.
+    // It is RowRounds::run_round(), with the following arguments.
     bool is_round = false;
     std::size_t forced_row_step = 0;
+    std::size_t max_locked_row_count = SIZE_MAX;
   };
   // Keeps other commits from writing `keys`. The outcome is ignored.
   struct LockKeys {
-    KeyIntervalSet keys;
+    // Nullopt stands for exactly the rows that the transaction has used.
+    std::optional<KeyIntervalSet> keys;
     bool has_wait_budget = false;
   };
   // Waits for the lock that has prevented a commit; see VerdictKind::locked. The outcome is
@@ -92,6 +94,9 @@ class CommitProtocol {
 
   // Returns a write-set that removes the fragments, unless they have committed or still may.
   [[nodiscard]] std::optional<WriteSet> make_fragment_cleanup() const;
+  [[nodiscard]] std::string_view get_conflicting_key() const {
+    return last_conflict_.conflicting_key;
+  }
   // Whether the latest conflict was on a key that had been contended before.
   [[nodiscard]] bool was_conflicting_key_hot() const { return was_conflicting_key_hot_; }
 
@@ -124,8 +129,7 @@ class CommitProtocol {
   [[nodiscard]] bool try_begin_rounds();
   void handle_round_outcome(Outcome outcome);
   [[nodiscard]] Phase choose_phase_after_round();
-  // The keys whose update makes the sequencer reject the write-set.
-  [[nodiscard]] KeyIntervalSet get_certified_keys() const;
+  [[nodiscard]] std::size_t get_max_locked_row_count() const;
 
   [[nodiscard]] SubmitFragments take_unsubmitted_fragments();
   void handle_fragment_outcome(OutcomeKind kind);

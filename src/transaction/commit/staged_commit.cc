@@ -206,6 +206,16 @@ WriteSet StagedCommit::make_write_set(SequenceNumber valid_sequence_number) cons
   return write_set;
 }
 
+KeyIntervalSet StagedCommit::get_certified_keys() const {
+  std::vector<KeyInterval> intervals = written_keys_.get_intervals();
+  workspace_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    if (read.kind != ReadKind::existence) {
+      intervals.push_back(KeyInterval::from_read(read));
+    }
+  });
+  return KeyIntervalSet(std::move(intervals));
+}
+
 void StagedCommit::throw_if_fragments_expire_first() const {
   if (options_.expiry <= workspace_.reads.get_earliest_expiry()) {
     throw TransactionLimitError(

@@ -58,8 +58,8 @@ class StagedCommit {
   // The sequencer does not see the written keys, so the read-set covers them, by ranges if need be.
   // Throws TransactionLimitError.
   [[nodiscard]] WriteSet make_write_set(SequenceNumber valid_sequence_number) const;
-  // That cover.
-  [[nodiscard]] const KeyIntervalSet& get_written_keys() const { return written_keys_; }
+  // The keys whose update makes the sequencer reject the write-set.
+  [[nodiscard]] KeyIntervalSet get_certified_keys() const;
   // Throws TransactionLimitError unless a certified row expires before the fragments.
   void throw_if_fragments_expire_first() const;
 

@@ -61,7 +61,10 @@ class ImplicitLocks {
                       Duration blocker_timeout, std::vector<LockMode> interval_modes = {},
                       Duration wait_budget = {});
 
-  // A `wait_budget` for that: half of what remains for this transaction's locks.
+  // A bounded number of intervals that cover the rows read, and the written keys. Of many written
+  // keys, the new ones count only if `conflicting_key` was new too.
+  [[nodiscard]] std::vector<KeyInterval> cover_keys(std::string_view conflicting_key) const;
+  // A `wait_budget` for lock_intervals(): half of what remains for this transaction's locks.
   [[nodiscard]] Duration take_wait_budget();
   // The commit now includes the writes and references of `replay`.
   // Returns false if it has too many references.
@@ -89,9 +92,6 @@ class ImplicitLocks {
  private:
   // For ConflictHistory::interval_modes.
   [[nodiscard]] std::vector<LockMode> choose_interval_modes(const ConflictHistory& history) const;
-  // A bounded number of intervals that cover the rows read, and the written keys. Of many written
-  // keys, the new ones count only if `conflicting_key` was new too.
-  [[nodiscard]] std::vector<KeyInterval> cover_keys(std::string_view conflicting_key) const;
   // Whether the lock of history_ has a budget.
   [[nodiscard]] bool requires_wait_budget() const;
   // Contains every written key. Precondition: the commit has begun.

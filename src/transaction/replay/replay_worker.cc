@@ -31,6 +31,14 @@ std::size_t get_cost(const ForwardedRequest& request) {
   return std::max(request.payload.size(), min_request_cost);
 }
 
+// Such a request is rejected whenever it runs.
+bool has_stale_retained_reads(const OrderingService& service, const ReplayRequest& request) try {
+  const auto stale_indexes = service.find_stale_reads(request.retained.read_set);
+  return !stale_indexes || !stale_indexes->empty();
+} catch (const DecodeError&) {
+  return true;
+}
+
 std::chrono::nanoseconds get_thread_processor_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -89,7 +97,8 @@ void ReplayWorker::enqueue_requests(std::shared_ptr<OrderingService> service,
 // Behind a parked replay of its key, a run would probably end at the same lock.
 void ReplayWorker::admit_replay(std::unique_ptr<Replay> replay) {
   for (const std::string_view key : replay->request.contended_keys) {
-    if (parked_replays_.has_waiters(*replay->service, key) && can_park(*replay)) {
+    if (parked_replays_.has_waiters(*replay->service, key) && can_park(*replay) &&
+        !has_stale_retained_reads(*replay->service, replay->request)) {
       park_replay(std::move(replay), key, LockMode::row_exclusive);
       return;
     }

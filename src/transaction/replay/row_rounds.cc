@@ -62,7 +62,7 @@ RowRounds::RowRounds(RunningTransaction& transaction, ImplicitLocks& locks, RowR
       memory_(&transaction.services.write_memory),
       snapshot_(transaction.snapshot) {}
 
-Outcome RowRounds::run_round(std::size_t forced_row_step) {
+Outcome RowRounds::run_round(std::size_t forced_row_step, std::size_t max_locked_row_count) {
   try {
     if (transaction_.replacements == nullptr) {
       if (!replayer_.begin_rounds(transaction_.trace.find_batch())) {
@@ -84,6 +84,10 @@ Outcome RowRounds::run_round(std::size_t forced_row_step) {
       found_rows_.push_back(static_cast<BatchRowId>(row));
     }
     withdraw_found_rows();
+    replacements_.has_released_lock = pending_rows_.size() > max_locked_row_count;
+    if (replacements_.has_released_lock) {
+      locks_.release_retry_lock();
+    }
     replay_pending_rows();
     if (snapshot_->get_expiry_clock() >= std::min(transaction_.reads.get_earliest_expiry(),
                                                   transaction_.query_reads.get_earliest_expiry())) {

@@ -36,8 +36,9 @@ class RowRounds {
   RowRounds& operator=(const RowRounds&) = delete;
 
   // Answers CommitProtocol::Revalidate, and suspends the fiber. Unless `forced_row_step` is zero,
-  // one row in that many counts as changed. After a conflict, the workspace cannot commit.
-  [[nodiscard]] Outcome run_round(std::size_t forced_row_step);
+  // one row in that many counts as changed. It releases the implicit lock before it runs more than
+  // `max_locked_row_count` rows. After a conflict, the workspace cannot commit.
+  [[nodiscard]] Outcome run_round(std::size_t forced_row_step, std::size_t max_locked_row_count);
 
  private:
   // All of the following throw ConflictError.

@@ -32,6 +32,8 @@ struct RowReplacements {
   std::string withdrawn_log_records;
   // That the last round has run.
   std::size_t replayed_row_count = 0;
+  // That round has released the transaction's implicit lock.
+  bool has_released_lock = false;
   // From RowReplayer, oldest first.
   std::string results;
 };
