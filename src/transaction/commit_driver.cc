@@ -159,7 +159,7 @@ class CommitDriver {
   void run_round(const CommitProtocol::Revalidate& action) {
     if (!rounds_) {
       rounds_ = std::make_unique<RowRounds>(
-          workspace_, locks_.get_implicit_locks(), *row_replayer_,
+          workspace_, locks_, *row_replayer_,
           staging_ ? staging_->get_fragment_prefix() : std::string(key_space_end));
     }
     Outcome outcome = rounds_->run_round(action.forced_row_step, action.max_locked_row_count);

@@ -10,7 +10,6 @@
 #include "transaction/errors.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
-#include "transaction/locks/transaction_locks.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction.h"
 #include "transaction/workspace/log_record.h"
@@ -53,8 +52,8 @@ void visit_untraced_reads(const Workspace& workspace, const auto& visit) {
 
 }  // namespace
 
-RowRounds::RowRounds(RunningTransaction& transaction, ImplicitLocks& locks, RowReplayer& replayer,
-                     std::string fragment_prefix)
+RowRounds::RowRounds(RunningTransaction& transaction, TransactionLocks& locks,
+                     RowReplayer& replayer, std::string fragment_prefix)
     : transaction_(transaction),
       locks_(locks),
       replayer_(replayer),
@@ -86,7 +85,7 @@ Outcome RowRounds::run_round(std::size_t forced_row_step, std::size_t max_locked
     withdraw_found_rows();
     replacements_.has_released_lock = pending_rows_.size() > max_locked_row_count;
     if (replacements_.has_released_lock) {
-      locks_.release_retry_lock();
+      locks_.get_implicit_locks().release_retry_lock();
     }
     replay_pending_rows();
     if (snapshot_->get_expiry_clock() >= std::min(transaction_.reads.get_earliest_expiry(),
@@ -307,9 +306,7 @@ bool RowRounds::try_replay_rows(std::span<const BatchRowId> rows) {
   if (pending_rows_.size() != pending_count) {
     return false;
   }
-  if (!locks_.try_add_replay(replay.get_locks().get_implicit_locks())) {
-    throw_conflict();
-  }
+  add_claimed_rows(replay.get_locks());
   replacements_.results += *results;
   add_replay(replay.get_workspace());
   return true;
@@ -333,6 +330,18 @@ void RowRounds::find_related_rows(const Workspace& replay) {
       index_.take_rows(Use::write, key, found_rows_);
     }
   });
+}
+
+void RowRounds::add_claimed_rows(TransactionLocks& replay_locks) {
+  if (!locks_.get_implicit_locks().try_add_replay(replay_locks.get_implicit_locks())) {
+    throw_conflict();
+  }
+  for (const UnchangedRows::Row& row : replay_locks.get_unchanged_rows().get_rows()) {
+    if (!row.keys.is_single_key()) {
+      throw_conflict();
+    }
+    locks_.record_unchanged_row(row.keys.begin, row.kind);
+  }
 }
 
 void RowRounds::add_replay(const Workspace& replay) {

@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "certification/key_interval_set.h"
-#include "transaction/locks/implicit_locks.h"
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/replay/row_index.h"
 #include "transaction/replay/row_replayer.h"
 #include "transaction/workspace/row_replacements.h"
@@ -29,7 +29,7 @@ namespace quorate {
 class RowRounds {
  public:
   // The references must outlive it. See LogValidator::own_fragment_prefix.
-  RowRounds(RunningTransaction& transaction, ImplicitLocks& locks, RowReplayer& replayer,
+  RowRounds(RunningTransaction& transaction, TransactionLocks& locks, RowReplayer& replayer,
             std::string fragment_prefix);
   ~RowRounds() { transaction_.replacements = nullptr; }
   RowRounds(const RowRounds&) = delete;
@@ -56,12 +56,14 @@ class RowRounds {
   // Returns false instead if the rows are related to others, which it has added to pending_rows_.
   [[nodiscard]] bool try_replay_rows(std::span<const BatchRowId> rows);
   void find_related_rows(const Workspace& replay);
+  // What the commit must not pass the holders of.
+  void add_claimed_rows(TransactionLocks& replay_locks);
   void add_replay(const Workspace& replay);
   void charge_memory();
   [[noreturn]] void throw_conflict() const;
 
   RunningTransaction& transaction_;
-  ImplicitLocks& locks_;
+  TransactionLocks& locks_;
   RowReplayer& replayer_;
   std::string fragment_prefix_;
   BatchMemory memory_;

@@ -131,6 +131,19 @@ def test_row_that_later_statement_has_read_runs_whole_transaction_again(
     assert database.fetch_rows("TABLE history") == [(7, expected)]
 
 
+def test_row_that_round_leaves_unchanged_waits_for_its_holder(database):
+    skip = "IF NEW.id = 8 THEN IF (SELECT rate FROM rates WHERE id = 8) > 1 THEN RETURN NULL"
+    database.create_trigger("BEFORE UPDATE ON parcels", f"{skip}; END IF; END IF")
+    database.client.execute("SET lock_timeout = '2s'")
+    with database.cluster.nodes[0].open_connection(dbname=database.name) as holder:
+        holder.execute("BEGIN; SELECT FROM parcels WHERE id = 8 FOR UPDATE")
+        outcome, *_ = database.run_beside_change(
+            f"UPDATE parcels SET total = total + 1 WHERE id <= {ROW_COUNT}",
+            "UPDATE rates SET rate = 2 WHERE id = 8",
+        )
+    assert outcome.sqlstate == "55P03"
+
+
 def test_error_of_replayed_row_is_reported(database, update):
     statement = f"{update}, code = 100000 + id + 0 / (total - 10) WHERE id <= {ROW_COUNT}"
     assert database.run_beside_change(statement)[0].sqlstate == "22012"
