@@ -76,6 +76,28 @@ never replayed, so the host's pauses now set it. The second commit has not run o
 **The host's pauses were not the whole cause.** With a new profile, commit `fd61e30e` had [three more runs](../docs/performance.md#the-mixed-evening). The one without steal time had the same p99 for scans as one with 1.8 processors stolen, 39 ms.
 Its linearizable reads had 35 ms, against 23 or 24 without `--mixed` on another machine. So the mixed load itself probably delays every request by about 10 ms at the p99. That was not traced.
 
+## Where the tail comes from
+
+Single runs of 11 s at 60,000 a second, on an idle machine, with parts of the load left out. Cells are p99 in milliseconds.
+
+| | All | No reports | Nor backlogs |
+|---|---|---|---|
+| Scans | 36 | 34 | 29 |
+| Linearizable reads | 31 | 28 | 25 |
+| Resent scans | 49 | 49 | 49 |
+
+Reports cost 2 ms and backlogs 5. A backlog is one entry of 609 kB, which every later entry follows over the links. It also holds the sequencer's mutex for at least 5.5 ms: 1.3 to queue for its rows, 0.7 to find
+the changed ones, 0.4 to certify, 2.3 to check and release locks, and 0.9 to append. That is not removed.
+
+Resent scans had another cause. On a node that has not applied the original, a resend succeeds, and its update of a hot parcel is replayed. The sequencer rejected the retained insert, the origin had both
+statements replayed, and the sequencer declined the unique violation: two round trips. The rejection is a barrier already, so an implicit transaction now runs again on its origin, and fails there. Nor is such a request parked any more.
+At Zipf 0.9 and 15,000 writes a second, declined replays fell from 106 to none.
+
+## Reroutes of the busiest parcel
+
+A reroute must read a stable value, so between two of them the log travels to the second one's node and its commit travels back. That takes 14 to 24 ms here, whatever the order of the queue. At Zipf 0.9, 25,000 writes a second
+and a million parcels, the busiest one gets 41 a second, which leaves almost no idle time. With 10 million parcels the reroutes' p99 was 99 ms, and the scans' 30.
+
 ## Other contention
 
 Single runs of `8e0caa9b`. One row on five nodes, with 3,000 connections in a closed loop and several processors stolen:

@@ -24,6 +24,35 @@ snapshot, so no lock and no count of rounds matters for safety. `row_rounds.h` h
 
 The commit used to verify the checksums of all spilled writes before each submission. It now does so once, after the last read that needs it.
 
+## Measurements
+
+`live_updates.py true`, three runs of commit 35e938ab on an idle machine of 32 cores, with a profile that predates it. Five nodes carry 25,000 writes a second on the million parcels that the statement updates.
+The percentiles cover 15 s. Every run executed the statement once, and passed its data check.
+
+| | Alone | Beside the update |
+|---|---|---|
+| The statement, s | | 15.8; 9.5; 9.6 |
+| Rows replayed | | 294,752; 199,312; 200,132 |
+| Small writes' p99, ms | 24; 24; 24 | 35; 48; 43 |
+| Their longest wait | 97; 119; 97 | 111; 328; 195 |
+
+The first run committed after its measured seconds, so it lacks the lock. On a loaded machine, rounds of 24,691, 5,719, 993 and 118 rows preceded the lock, and the round under it took 3 ms.
+The lock thus lasts about 30 ms, near its limit of one round trip. But each write that meets it, or that is in flight then, needs three round trips: its refusal, its wait, and its
+second attempt. That makes the p99 of the commit's second 126 to 187 ms. I had suspected the reads of the overriding runs; they were under 3% of the sequencer's samples.
+
+On a saturated host the fragments travel at the minimum window of bulk work, about 5 MB a second, so a million rows take most of a minute.
+
+## Several uploaders
+
+In that commit, three closed loops of 20,000 scans committed 74,700 scans a second, where none had committed before. But the live writes' median was 149 ms and their p99 586. Each upload
+queued for the lock behind another, and then replayed that one's rows while it held the lock. Three changes followed:
+
+- A round that finds over 1,024 rows behind its lock releases it first. After three such locks it keeps the next, so that it cannot starve.
+- A batch that is not staged locks exactly its rows, as its retry did before.
+- A retry whose lock has exceeded its budget continues with rounds, instead of failing at once.
+
+A staged upload still locks the rows between its keys, because the sequencer certifies those.
+
 ## Memory
 
 The trace, the inputs and the index are charged to the pool for writes, and all batches together get half of it. They displace writes, which can spill. A batch that gets no

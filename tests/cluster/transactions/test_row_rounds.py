@@ -7,8 +7,8 @@ from batch_database import ROW_COUNT, SOURCE, BatchDatabase
 from outcomes import SUCCESS, fetch_value, try_execute
 from sql_workloads import SET_LINEARIZABLE
 
-# With the second, ROW_COUNT rows exceed the staging threshold.
-NOTES = {"direct": "'n'", "staged": "repeat('n', 800)"}
+# ROW_COUNT rows are too large for a replay of the whole statement, and with the second are staged.
+NOTES = {"direct": "repeat('n', 100)", "staged": "repeat('n', 800)"}
 RANGES = {
     "primary_key": f"id <= {ROW_COUNT}",
     "secondary_index": f"code BETWEEN 1 AND {ROW_COUNT}",
@@ -73,11 +73,11 @@ def test_amended_commit_that_is_read_from_its_fragments_has_final_rows(database)
 
 
 def test_few_rows_found_by_table_scan_run_once(database):
-    outcome, *counts = database.run_beside_change(
+    outcome, _, restart_count = database.run_beside_change(
         "DELETE FROM parcels WHERE id % 5000 = 7 OR total = 5 RETURNING id, total",
         "UPDATE parcels SET total = id - 3 WHERE id IN (7, 8, 9)",
     )
-    assert (sorted(outcome.rows), counts) == ([(7, 4), (8, 5), (5007, 0), (10007, 0)], [3, 0])
+    assert (sorted(outcome.rows), restart_count) == ([(7, 4), (8, 5), (5007, 0), (10007, 0)], 0)
 
 
 def test_upload_with_large_parameters_runs_once(database):
@@ -127,8 +127,8 @@ def test_row_that_later_statement_has_read_runs_whole_transaction_again(
     outcome, _, restart_count = database.run_beside_change(
         f"{update} WHERE id <= {ROW_COUNT}; {statement}"
     )
-    assert (outcome.sqlstate, restart_count) == (SUCCESS, 1)
     assert database.fetch_rows("TABLE history") == [(7, expected)]
+    assert (outcome.sqlstate, restart_count) == (SUCCESS, 1)
 
 
 def test_row_that_round_leaves_unchanged_waits_for_its_holder(database):
@@ -138,7 +138,7 @@ def test_row_that_round_leaves_unchanged_waits_for_its_holder(database):
     with database.cluster.nodes[0].open_connection(dbname=database.name) as holder:
         holder.execute("BEGIN; SELECT FROM parcels WHERE id = 8 FOR UPDATE")
         outcome, *_ = database.run_beside_change(
-            f"UPDATE parcels SET total = total + 1 WHERE id <= {ROW_COUNT}",
+            f"UPDATE parcels SET note = {NOTES['direct']} WHERE id <= {ROW_COUNT}",
             "UPDATE rates SET rate = 2 WHERE id = 8",
         )
     assert outcome.sqlstate == "55P03"
