@@ -49,6 +49,25 @@ Independent testing (a model) found three faults in the first build.
 The same testing found an older fault: a change of a child table aborted every open writer of its parent, whose write plan had listed the incoming foreign keys. A statement that cannot remove a key now omits them.
 The others could lock the child against schema changes, but a long migration of any child would then stop those writers for its whole duration, instead of aborting the few that are open at its commit. That was not built.
 
+## Measurements
+
+Five nodes on the emulated network, the `test` build, data in memory, and a load average of 40 to 57 on 32 processors. Three runs alternated with PostgreSQL; [the manual](../docs/performance.md#blocks-and-large-values) has them.
+Ten inserts take 15, 15 and 23 ms in central, east and west, with or without a parent. The first build took 74, 248 and 403 ms with a parent: the planning of each insert waited for the earlier parents, and then for a barrier.
+
+`tpcc` with three warehouses and 30 clients went from 73 a second, in one run, to 98 and 104, against PostgreSQL's 49. Those runs had 10 s and data on disk. Where its time now goes, in a run of 15 s:
+
+| Statement | Calls | Mean ms | Share of the clients' time |
+|---|---|---|---|
+| A payment's update of its warehouse | 652 | 423 | 60% |
+| An order's update of stock | 6,884 | 9.1 | 14% |
+| `COMMIT` | 1,511 | 18.5 | 6% |
+| A payment's update of its district | 652 | 40 | 6% |
+| An order's lock on its district | 692 | 37 | 6% |
+| Inserts of order lines | 6,884 | 0.2 | 0.2% |
+
+The three warehouses are always held, for 69 ms a payment: 40 for the district, 9 for the customer and 18 for the commit. The district waits for an order, which holds it for one
+round trip for each of ten updates of stock. Those return a value and must hold their lock, so from east and west they are at their limit.
+
 ## Checks
 
 `tests/model/pending_inserts.pml` has 277,054 states, and fails without each of five rules. It does not cover cached locks, on which no commit depends.

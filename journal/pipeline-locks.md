@@ -23,3 +23,16 @@ So those requests do not wait, and every other request, rollback or repeated run
 - **The requests accept early grants.** Otherwise a batch of five would take 13 ms instead of 5 in the sequencer's site. A read that is unchanged since the first statement's snapshot is unchanged since a later one.
 - **Only a `Bind` with its `Execute` counts.** A client that binds a portal and stops would otherwise hold a row that it never writes.
 - **One wrong prediction ends them for the block,** since each could waste 255 requests.
+
+## Measurements
+
+A block with psycopg's `executemany` of 50 updates, on five nodes and the emulated network, at a load average of about 30. Median milliseconds of five blocks, in one run each.
+
+| | Central | East | West |
+|---|---|---|---|
+| Before | 44 | 675 | 1,081 |
+| The first build | 45 | 670 | 1,079 |
+| With `MessageReader::read_ahead` | 19 | 43 | 68 |
+
+The first build passed its tests, which sent a batch with one system call. psycopg sends each execution in its own TLS record, and a read returns one record, so no later execution was ever in the buffer.
+The first execution still arrives alone, which costs a second round trip.

@@ -87,6 +87,28 @@ std::optional<Message> MessageReader::preview_message() {
   return message;
 }
 
+// A driver may send each message in its own TLS record, and one read returns one record.
+void MessageReader::read_ahead() {
+  using namespace std::string_view_literals;
+  // The connection may end after a Sync or a Terminate, which must not fail the earlier messages.
+  while (may_continue_pipeline() && end_ - begin_ < max_idle_capacity &&
+         !get_buffered_bytes().ends_with("S\0\0\0\4"sv) &&
+         !get_buffered_bytes().ends_with("X\0\0\0\4"sv)) {
+    if (end_ == capacity_) {
+      if (retained_buffer_) {
+        return;
+      }
+      retained_buffer_ = replace_buffer(std::max(capacity_, max_idle_capacity));
+    }
+    const std::size_t byte_count = stream_.read_available({&buffer_[end_], capacity_ - end_});
+    if (byte_count == 0) {
+      return;
+    }
+    end_ += byte_count;
+    ++receive_count_;
+  }
+}
+
 Message MessageReader::wait_for_message() {
   if (!retained_buffer_) {
     retained_buffer_ = replace_buffer(std::max(end_ - begin_, initial_capacity));

@@ -56,6 +56,9 @@ class MessageReader {
   Message wait_for_message();
   // Whether a part of the next such message has arrived. Invalidates the body of the last one.
   [[nodiscard]] bool has_input();
+  // Buffers what has arrived of the current pipeline, up to a limit. The body of the last message
+  // stays valid.
+  void read_ahead();
   // Returns the next buffered command that has been neither read nor previewed, without consuming
   // it. It does not pass a Parse message, which changes the meaning of later ones.
   std::optional<Message> preview_message();
@@ -87,7 +90,7 @@ class MessageReader {
 
   ByteStream& stream_;
   std::unique_ptr<char[]> buffer_;
-  // Holds the last result of read_message() once wait_for_message() has been called.
+  // Holds the last result of read_message() once another method has replaced the buffer.
   std::unique_ptr<char[]> retained_buffer_;
   std::size_t capacity_ = 0;
   std::size_t begin_ = 0;

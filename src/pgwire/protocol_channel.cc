@@ -259,6 +259,7 @@ void ProtocolChannel::preview_binds(absl::FunctionRef<bool(const sql::BindReques
 }
 
 void ProtocolChannel::preview_executions(absl::FunctionRef<bool(const sql::BindRequest&)> visit) {
+  reader_.read_ahead();
   std::string_view bytes = reader_.get_buffered_bytes();
   while (const std::optional<Message> bind = take_message(bytes)) {
     std::optional<Message> execute = take_message(bytes);

@@ -65,6 +65,20 @@ def test_batch_has_the_results_and_locks_of_final_runs(sessions, name):
     assert counts == [expected_count, 0]
 
 
+def test_batch_in_separate_records_is_requested_together(sessions):
+    """psycopg sends each execution by itself. They arrive while the first one waits."""
+    sessions.create_schema(f"{SCHEMA}; INSERT INTO docks SELECT generate_series(10, 600)")
+    holder, block = sessions.begin_block(1, INCREMENT % 1), sessions.begin_block(0)
+    initial_count = sessions.nodes[0].get_metrics()["quorate_pipelined_locks_total"]
+    keys = [[str(dock_id)] for dock_id in range(1, 601)]
+    call = sessions.submit_call(block.cursor().executemany, INCREMENT, keys)
+    sessions.wait_until_blocked(call, block, holder)
+    holder.execute("COMMIT")
+    call.result()
+    assert sessions.nodes[0].get_metrics()["quorate_pipelined_locks_total"] > initial_count + 300
+    assert block.execute("SELECT sum(n), min(n) FROM docks").fetchall() == [(601, 1)]
+
+
 @pytest.mark.parametrize("holder_node", [0, 1], ids=["same_node", "other_node"])
 def test_batch_waits_without_its_later_rows(sessions, holder_node):
     sessions.create_schema(SCHEMA)
