@@ -107,6 +107,26 @@ def test_retried_statement_is_one_call(shared_cluster, retry):
     assert row.retry_count >= 1 and row.commit_time > 0
 
 
+@pytest.mark.parametrize("protocol", ["simple", "extended"])
+def test_rerun_counts_for_each_statement_of_the_request(shared_cluster, protocol):
+    table, node = f"rerun_{protocol}", shared_cluster.nodes[0]
+    create_table(shared_cluster, table)
+    statements = [f"UPDATE {table} SET n = length(pg_sleep(0.5)::text)", f"TABLE {table} LIMIT 0"]
+    with node.open_connection(options="-c quorate.force_retry=transaction") as connection:
+        if protocol == "simple":
+            connection.execute(";".join(statements))
+        else:
+            with connection.pipeline():
+                for statement in statements:
+                    connection.execute(statement)
+    update = get_statistics(node, f"UPDATE {table} SET n = length(pg_sleep($1)::text)")
+    select = get_statistics(node, f"TABLE {table} LIMIT $1")
+    assert (update.call_count, update.row_count) == (1, 1)
+    assert (select.call_count, select.row_count) == (1, 0)
+    assert update.retry_count >= 1 and update.total_time >= 500 * (update.retry_count + 1)
+    assert select.total_time - select.commit_time < 500
+
+
 def test_error_counts_for_the_statement_that_has_caused_it(shared_cluster):
     node = shared_cluster.nodes[0]
     node.execute_sql(

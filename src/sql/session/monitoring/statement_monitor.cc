@@ -108,9 +108,15 @@ void StatementMonitor::record_statement(const StatementPointer& statement) {
   if (!statement->can_run_after_failure()) {
     memory_.check_usage(0);
   }
+  if (rerun_) [[unlikely]] {
+    flush_rerun();
+  }
   if (!is_restarting_) {
     flush_last_call();
     running_statement_ = statement;
+  } else if (const CompiledStatement* pending = find_pending_statement();
+             pending != nullptr && pending->query_id != statement->query_id) {
+    rerun_ = std::make_unique<Rerun>(statement, get_pending_usage());
   }
   publish_statement(*statement, environment_.get_evaluation().statement_time);
 }
@@ -142,6 +148,7 @@ void StatementMonitor::record_statements(std::span<const CompletedStatement> sta
   if (statements.empty()) {
     return;
   }
+  rerun_.reset();
   flush_last_call();
   for (const auto& [statement, usage, row_count] : statements.first(statements.size() - 1)) {
     environment_.get_shard().statement_statistics.record_call(**statement,
@@ -174,9 +181,42 @@ StatementUsage StatementMonitor::take_usage(Duration work_duration) {
   return usage;
 }
 
+Duration StatementMonitor::get_work_duration() const {
+  return is_working_ ? SystemClock().get_monotonic_time() - work_start_time_ : Duration();
+}
+
+StatementUsage StatementMonitor::get_pending_usage() const {
+  StatementUsage usage{
+      .duration = request_duration_ + get_work_duration() - request_usage_.duration,
+      .retry_count = retry_count_};
+  for (std::size_t index = 0; index < wait_stages.size(); ++index) {
+    usage.stage_durations[index] =
+        record_->waits.durations[static_cast<std::size_t>(wait_stages[index].event)];
+  }
+  return usage;
+}
+
+void StatementMonitor::flush_rerun() {
+  const std::unique_ptr<Rerun> rerun = std::move(rerun_);
+  const StatementUsage& initial_usage = rerun->initial_usage;
+  StatementUsage usage = get_pending_usage();
+  usage.duration -= initial_usage.duration;
+  usage.retry_count -= initial_usage.retry_count;
+  retry_count_ = initial_usage.retry_count;
+  for (std::size_t index = 0; index < wait_stages.size(); ++index) {
+    usage.stage_durations[index] -= initial_usage.stage_durations[index];
+    record_->waits.durations[static_cast<std::size_t>(wait_stages[index].event)] =
+        initial_usage.stage_durations[index];
+  }
+  request_usage_ += usage;
+  // The request's count has this restart from the pending call.
+  ++usage.retry_count;
+  environment_.get_shard().statement_statistics.record_rerun(*rerun->statement,
+                                                             make_call(usage, 0));
+}
+
 void StatementMonitor::record_conflict(const ConflictError& conflict) {
-  const CompiledStatement* statement =
-      running_statement_ ? running_statement_.get() : last_statement_.get();
+  const CompiledStatement* statement = rerun_ ? rerun_->statement.get() : find_pending_statement();
   environment_.get_engine().contention_history->record_conflict(
       *record_, statement != nullptr ? statement->query_id : 0, conflict.key,
       SystemClock().get_wall_time() - environment_.get_evaluation().transaction_time);
@@ -191,15 +231,14 @@ void StatementMonitor::wait_for_disk(absl::FunctionRef<void()> wait) {
 }
 
 void StatementMonitor::record_completion(std::string_view command_tag) {
-  if (running_statement_) {
+  if (rerun_) [[unlikely]] {
+    flush_rerun();
+  } else if (running_statement_) {
     const std::string_view last_word = command_tag.substr(command_tag.rfind(' ') + 1);
     std::uint64_t row_count = 0;
     std::from_chars(last_word.data(), last_word.data() + last_word.size(), row_count);
     last_statement_ = std::move(running_statement_);
-    last_call_ =
-        make_call(take_usage(is_working_ ? SystemClock().get_monotonic_time() - work_start_time_
-                                         : Duration()),
-                  row_count);
+    last_call_ = make_call(take_usage(get_work_duration()), row_count);
     is_committing_ = false;
   }
 }
@@ -223,6 +262,9 @@ void StatementMonitor::end_detached_wait() {
 
 void StatementMonitor::record_error(const SqlError& error) {
   const bool is_error_of_last_call = is_committing_ || is_restarting_;
+  if (rerun_) {
+    flush_rerun();
+  }
   end_restart();
   end_work();
   if (running_statement_) {
@@ -248,6 +290,9 @@ void StatementMonitor::record_error(const SqlError& error) {
 }
 
 void StatementMonitor::finish_request(TransactionStatus status) {
+  if (rerun_) [[unlikely]] {
+    flush_rerun();
+  }
   end_restart();
   end_work();
   last_call_.usage += take_usage();

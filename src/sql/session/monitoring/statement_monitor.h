@@ -58,7 +58,7 @@ class StatementMonitor final : public TransactionClient {
   [[nodiscard]] MonotonicTime get_work_start_time() const { return work_start_time_; }
   // Adds the time since begin_work() to the request's.
   void end_work();
-  // Between these, the statements that run again count as part of the work that met the conflict.
+  // Between these, the statements that run again add their usage to the statistics, but no call.
   // The timeout of a single statement covers all its runs. With several, each run has its own.
   void begin_restart(bool has_several_statements) {
     is_restarting_ = true;
@@ -104,6 +104,22 @@ class StatementMonitor final : public TransactionClient {
   const CompiledStatement* unpublished_statement = nullptr;
 
  private:
+  // The repeated execution of a statement whose call is already in the statistics.
+  struct Rerun {
+    StatementPointer statement;
+    // The result of get_pending_usage() at its start.
+    StatementUsage initial_usage;
+  };
+
+  // The statement whose call is not yet in the statistics, or null.
+  [[nodiscard]] const CompiledStatement* find_pending_statement() const {
+    return running_statement_ ? running_statement_.get() : last_statement_.get();
+  }
+  [[nodiscard]] Duration get_work_duration() const;
+  // What take_usage() would return.
+  [[nodiscard]] StatementUsage get_pending_usage() const;
+  // Moves the usage since the start of rerun_ from the pending call to the statistics.
+  void flush_rerun();
   void publish_statement(const CompiledStatement& statement, WallTime start_time);
   void start_timeout();
   void audit_statement(const CompiledStatement& statement);
@@ -115,6 +131,7 @@ class StatementMonitor final : public TransactionClient {
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
   RequestMemory memory_;
   StatementPointer running_statement_;
+  std::unique_ptr<Rerun> rerun_;
   // Null once last_call_ is in the statistics.
   StatementPointer last_statement_;
   StatementCall last_call_;

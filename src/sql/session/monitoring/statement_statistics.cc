@@ -206,6 +206,16 @@ void StatementStatistics::record_call(const CompiledStatement& statement,
   position->second.add_call(call);
 }
 
+void StatementStatistics::record_rerun(const CompiledStatement& statement,
+                                       const StatementCall& call) {
+  const std::lock_guard lock(mutex_);
+  if (const auto position =
+          entries_.find(Key(call.role_oid, call.database_oid, statement.query_id));
+      position != entries_.end()) {
+    position->second.usage += call.usage;
+  }
+}
+
 void StatementStatistics::evict_entries() {
   std::vector<std::pair<Duration, Key>> ranks;
   ranks.reserve(entries_.size());

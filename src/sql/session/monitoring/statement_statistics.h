@@ -69,6 +69,8 @@ class StatementStatistics {
   static constexpr std::size_t max_entry_count = 1000;
 
   void record_call(const CompiledStatement& statement, const StatementCall& call);
+  // Adds the usage of `call` to the totals of `statement`, if it has any, but counts no call.
+  void record_rerun(const CompiledStatement& statement, const StatementCall& call);
   void add_entries_to(std::map<Key, StatementTotals>& totals);
   void remove_entries();
 
