@@ -608,6 +608,9 @@ struct Relation {
 
   TableFeed feed;
 
+  // By the column's index, in addition to `access`. No list is empty. Cluster version 6.
+  std::map<std::size_t, std::vector<Grant>> column_grants;
+
   // Virtual tables and sequences only. Not stored.
   VirtualRowProducer row_producer;
 
@@ -659,7 +662,7 @@ struct Relation {
             !triggers.empty() || ignores_foreign_keys || is_unlogged ||
             commit_action != CommitAction::preserve_rows || is_unpopulated || partitioning ||
             parent_oid != 0 || !policies.empty() || has_row_security || forces_row_security ||
-            attributes != ElementAttributes{})) {
+            !column_grants.empty() || attributes != ElementAttributes{})) {
       archive(pending_expiry);
       serialize_trailing_tagged_fields(
           archive, tag_field<1>(rewritten_checks), tag_field<30>(attributes.key_names),
@@ -673,7 +676,8 @@ struct Relation {
           tag_field<188>(forces_row_security), tag_field<210>(attributes.key_collations),
           tag_field<211>(attributes.key_operator_classes),
           tag_field<212>(attributes.text_library_versions),
-          tag_field<213>(attributes.token_methods), tag_field<220>(attributes.column_storages));
+          tag_field<213>(attributes.token_methods), tag_field<220>(attributes.column_storages),
+          tag_field<221>(column_grants));
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {

@@ -59,6 +59,37 @@ void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, 
   }
 }
 
+void edit_column_access(Relation& relation, std::size_t column,
+                        absl::FunctionRef<void(AccessControl&)> edit) {
+  AccessControl access{relation.access.owner, relation.column_grants[column]};
+  edit(access);
+  if (access.grants.empty()) {
+    relation.column_grants.erase(column);
+  } else {
+    relation.column_grants[column] = std::move(access.grants);
+  }
+}
+
+void edit_column_access(Relation& relation, absl::FunctionRef<void(AccessControl&)> edit) {
+  for (auto entry = relation.column_grants.begin(); entry != relation.column_grants.end();) {
+    const std::size_t column = entry++->first;
+    edit_column_access(relation, column, edit);
+  }
+}
+
+AccessControl merge_column_access(const Relation& relation, std::optional<std::size_t> column) {
+  AccessControl access = relation.access;
+  const auto& entries = relation.column_grants;
+  const auto [begin, end] =
+      column ? entries.equal_range(*column) : std::pair(entries.begin(), entries.end());
+  for (auto entry = begin; entry != end; ++entry) {
+    for (const Grant& grant : entry->second) {
+      change_grant(access, grant.grantee, grant.privileges, true);
+    }
+  }
+  return access;
+}
+
 std::vector<Grant> list_initial_grants(GrantTarget target) {
   if (target == GrantTarget::routine) {
     return {{public_role_oid, get_all_privileges(target)}};
@@ -125,6 +156,18 @@ bool has_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
           reaches_role(catalog, role_oid, read_all_data_role_oid, true));
 }
 
+bool has_column_privileges(const Catalog& catalog, Oid role_oid, const Relation& relation,
+                           Privilege privilege, std::span<const ColumnIndex> columns) {
+  if (has_privilege(catalog, role_oid, relation.access, privilege)) {
+    return true;
+  }
+  const auto is_granted = [&](std::optional<std::size_t> column) {
+    return has_privilege(catalog, role_oid, merge_column_access(relation, column), privilege);
+  };
+  return !relation.column_grants.empty() &&
+         (columns.empty() ? is_granted(std::nullopt) : std::ranges::all_of(columns, is_granted));
+}
+
 bool has_invoker_security(const Relation& view) {
   const auto option = view.options.find("security_invoker");
   return option != view.options.end() &&
@@ -162,6 +205,14 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schem
   if (!has_privilege(catalog, role_oid, schema, privilege)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for schema {}",
                     schema.name);
+  }
+}
+
+void require_column_privileges(const Catalog& catalog, Oid role_oid, const Relation& relation,
+                               Privilege privilege, std::span<const ColumnIndex> columns) {
+  require_privilege(catalog, role_oid, catalog.get_schema(relation.schema_oid), Privilege::usage);
+  if (!has_column_privileges(catalog, role_oid, relation, privilege, columns)) {
+    require_privilege(catalog, role_oid, relation, privilege);
   }
 }
 

@@ -31,6 +31,11 @@ constexpr std::uint16_t combine_privileges(auto... privileges) {
 inline constexpr std::uint16_t all_table_privileges = combine_privileges(
     Privilege::insert, Privilege::select, Privilege::update, Privilege::delete_rows,
     Privilege::truncate, Privilege::references, Privilege::trigger);
+// The table privileges that also apply to each of its columns.
+inline constexpr std::uint16_t all_column_privileges = combine_privileges(
+    Privilege::insert, Privilege::select, Privilege::update, Privilege::references);
+// Stands for a column that only a privilege on the whole relation covers, such as ctid.
+inline constexpr ColumnIndex system_column_index = max_column_count + 1000;
 inline constexpr std::uint16_t all_sequence_privileges =
     combine_privileges(Privilege::select, Privilege::update, Privilege::usage);
 inline constexpr std::uint16_t all_schema_privileges =
@@ -48,6 +53,14 @@ inline constexpr std::uint16_t all_schema_privileges =
 
 // Adds `privileges` to those of `grantee` if `is_granted`, and otherwise removes them.
 void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, bool is_granted);
+// Calls `edit` with the grants of the column alone, and stores the result.
+void edit_column_access(Relation& relation, std::size_t column,
+                        absl::FunctionRef<void(AccessControl&)> edit);
+// The same for each column that has grants.
+void edit_column_access(Relation& relation, absl::FunctionRef<void(AccessControl&)> edit);
+// The relation's grants together with those of `column`, or with those of all columns for nullopt.
+[[nodiscard]] AccessControl merge_column_access(const Relation& relation,
+                                                std::optional<std::size_t> column);
 // What a new object grants unless its owner has default privileges for all schemas.
 [[nodiscard]] std::vector<Grant> list_initial_grants(GrantTarget target);
 // That of a new object, with its owner's default privileges. A schema has `schema_oid` zero.
@@ -65,6 +78,11 @@ void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, 
                                  Privilege privilege);
 [[nodiscard]] bool has_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
                                  Privilege privilege);
+// Whether the role has `privilege` on the relation or on each of `columns`. If `columns` is empty,
+// any column suffices.
+[[nodiscard]] bool has_column_privileges(const Catalog& catalog, Oid role_oid,
+                                         const Relation& relation, Privilege privilege,
+                                         std::span<const ColumnIndex> columns);
 // Whether the view reads its relations as the current role, and not as its owner.
 [[nodiscard]] bool has_invoker_security(const Relation& view);
 // Whether the table's policies apply to the role.
@@ -80,6 +98,9 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& rel
                        Privilege privilege);
 void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
                        Privilege privilege);
+// Throws 42501 unless has_column_privileges() holds and the role has USAGE on the schema.
+void require_column_privileges(const Catalog& catalog, Oid role_oid, const Relation& relation,
+                               Privilege privilege, std::span<const ColumnIndex> columns);
 void require_schema_usage(const Catalog& catalog, Oid role_oid, const std::set<Oid>& schema_oids);
 // Throws 42501 unless the role has EXECUTE.
 void require_privilege(const Catalog& catalog, Oid role_oid, const Routine& routine);

@@ -350,7 +350,7 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
                                           quote_relation_name(catalog, table));
     return copy_query_out(*parse_statements(query).at(0).node, {}, options, context, client);
   }
-  require_privilege(catalog, context.role_oid, table, Privilege::insert);
+  require_column_privileges(catalog, context.role_oid, table, Privilege::insert, columns);
   if (is_row_security_active(catalog, context.role_oid, table)) {
     throw SqlError(context.allows_row_security ? SqlState::feature_not_supported
                                                : SqlState::insufficient_privilege,

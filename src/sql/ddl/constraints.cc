@@ -233,7 +233,7 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
   const Relation& parent =
       ddl.catalog.resolve_relation(get_name(*syntax.pktable), ddl.context.search_path);
   require_relation_kind(parent, RelationKind::table);
-  require_privilege(ddl.catalog, ddl.context.role_oid, parent, Privilege::references);
+  require_column_privileges(ddl.catalog, ddl.context.role_oid, parent, Privilege::references, {});
   if (std::ranges::any_of(list_partition_tree(ddl.catalog, parent),
                           [](const Relation* member) { return member->expiry.has_value(); })) {
     throw_unsupported("a foreign key to a table with row expiry");
@@ -264,6 +264,8 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
   } else {
     constraint.index_oid = find_referenced_index(parent, constraint.referenced_columns).oid;
   }
+  require_column_privileges(ddl.catalog, ddl.context.role_oid, parent, Privilege::references,
+                            constraint.referenced_columns);
   if (constraint.columns.size() != constraint.referenced_columns.size()) {
     throw_sql_error(SqlState::invalid_foreign_key,
                     "number of referencing and referenced columns for foreign key disagree");

@@ -438,6 +438,7 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
     dropped = {.type = types::int8,
                .is_dropped = true,
                .storage = {.has_irregular_values = may_be_external}};
+    edited.column_grants.erase(column);
     for (Constraint& constraint : edited.constraints) {
       std::erase(constraint.columns, column);
     }

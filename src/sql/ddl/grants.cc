@@ -15,23 +15,54 @@ void record_listing(const DdlContext& ddl) {
   SchemaSession::from_context(ddl.context).get_merger().record_listing();
 }
 
+std::uint16_t parse_privilege(std::string_view keyword, std::uint16_t allowed_privileges,
+                              std::string_view kind_name) {
+  const PrivilegeName* name = find_privilege(keyword);
+  if (name == nullptr) {
+    throw_sql_error(SqlState::syntax_error, "unrecognized privilege type \"{}\"", keyword);
+  }
+  if ((combine_privileges(name->privilege) & allowed_privileges) == 0) {
+    throw_sql_error(SqlState::invalid_grant_operation, "invalid privilege type {} for {}",
+                    absl::AsciiStrToUpper(std::string(keyword)), kind_name);
+  }
+  return combine_privileges(name->privilege);
+}
+
+// Those without a column list.
 std::uint16_t parse_privileges(const PgQuery__GrantStmt& statement,
-                               std::uint16_t allowed_privileges, std::string_view kind_name) {
+                               std::uint16_t allowed_privileges, std::string_view kind_name,
+                               bool allows_columns = false) {
   std::uint16_t privileges = statement.n_privileges == 0 ? allowed_privileges : 0;
   for (const Node* node : QUORATE_NODES(statement, privileges)) {
-    if (node->access_priv->n_cols > 0) {
-      throw_unsupported("a column privilege");
+    if (node->access_priv->n_cols == 0) {
+      privileges |= parse_privilege(node->access_priv->priv_name, allowed_privileges, kind_name);
+    } else if (!allows_columns) {
+      throw SqlError(SqlState::invalid_grant_operation,
+                     "column privileges are only valid for existing tables and views");
     }
-    const std::string_view keyword = node->access_priv->priv_name;
-    const PrivilegeName* name = find_privilege(keyword);
-    if (name == nullptr) {
-      throw_sql_error(SqlState::syntax_error, "unrecognized privilege type \"{}\"", keyword);
+  }
+  return privileges;
+}
+
+// By the column's index.
+std::map<ColumnIndex, std::uint16_t> parse_column_privileges(DdlContext& ddl,
+                                                             const PgQuery__GrantStmt& statement,
+                                                             const Relation& relation) {
+  std::map<ColumnIndex, std::uint16_t> privileges;
+  for (const Node* node : QUORATE_NODES(statement, privileges)) {
+    const PgQuery__AccessPriv& item = *node->access_priv;
+    for (const Node* column : QUORATE_NODES(item, cols)) {
+      require_cluster_version(ddl, ClusterVersion::v6, "a column privilege");
+      const std::uint16_t item_privileges =
+          *item.priv_name == '\0'
+              ? all_column_privileges
+              : parse_privilege(item.priv_name, all_column_privileges, "column");
+      const std::string_view name = get_string(*column);
+      if ((name == "ctid" || name == "tableoid") && !relation.find_column(name)) {
+        throw_unsupported("a privilege on a system column");
+      }
+      privileges[resolve_column(relation, name)] |= item_privileges;
     }
-    if ((combine_privileges(name->privilege) & allowed_privileges) == 0) {
-      throw_sql_error(SqlState::invalid_grant_operation, "invalid privilege type {} for {}",
-                      absl::AsciiStrToUpper(std::string(keyword)), kind_name);
-    }
-    privileges = combine_privileges(privileges, name->privilege);
   }
   return privileges;
 }
@@ -225,14 +256,31 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
       for (const Relation* relation : resolve_relations(ddl, statement)) {
         require_privilege(ddl.catalog, ddl.context.role_oid,
                           ddl.catalog.get_schema(relation->schema_oid), Privilege::usage);
-        const std::uint16_t privileges = parse_privileges(
-            statement, get_all_privileges(*relation), relation->sequence ? "sequence" : "table");
-        if (skip_unowned_object(ddl, statement, relation->access, relation->name)) {
+        const std::uint16_t privileges = parse_privileges(statement, get_all_privileges(*relation),
+                                                          relation->sequence ? "sequence" : "table",
+                                                          /*allows_columns=*/!relation->sequence);
+        const auto column_privileges = parse_column_privileges(ddl, statement, *relation);
+        if (skip_unowned_object(ddl, statement,
+                                column_privileges.empty()
+                                    ? relation->access
+                                    : merge_column_access(*relation, std::nullopt),
+                                relation->name)) {
           continue;
         }
         ddl.require_owner(*relation);
         ddl.editor.edit_relation(relation->oid, [&](Relation& edited) {
           apply_grants(ddl, statement, edited.access, privileges);
+          // As in PostgreSQL, revoking from a table revokes from each of its columns.
+          if (statement.is_grant == 0) {
+            edit_column_access(edited, [&](AccessControl& access) {
+              apply_grants(ddl, statement, access, privileges);
+            });
+          }
+          for (const auto& entry : column_privileges) {
+            edit_column_access(edited, entry.first, [&](AccessControl& access) {
+              apply_grants(ddl, statement, access, entry.second);
+            });
+          }
         });
       }
       return;

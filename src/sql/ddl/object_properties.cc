@@ -135,8 +135,10 @@ void change_relation_owner(DdlContext& ddl, const Relation& relation,
   std::vector<const Relation*> relations = ddl.list_owned_sequences(relation.oid);
   relations.push_back(&relation);
   for (const Relation* owned : relations) {
-    ddl.editor.edit_relation(owned->oid,
-                             [&](Relation& edited) { set_owner(edited.access, owner_oid); });
+    ddl.editor.edit_relation(owned->oid, [&](Relation& edited) {
+      set_owner(edited.access, owner_oid);
+      edit_column_access(edited, [&](AccessControl& access) { set_owner(access, owner_oid); });
+    });
   }
 }
 

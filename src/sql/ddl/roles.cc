@@ -211,6 +211,10 @@ void require_no_dependent_objects(const Catalog& catalog, const Role& role) {
     }
   }
   for (const auto& [oid, table] : catalog.get_relations()) {
+    for (const auto& [column, grants] : table->column_grants) {
+      check_access({table->access.owner, grants},
+                   fmt::format("column {} of {}", table->columns[column].name, table->name));
+    }
     for (const Policy& policy : table->policies) {
       for (const Oid grantee : policy.role_oids) {
         check_access({table->access.owner, {{grantee}}}, "policy " + policy.name);

@@ -13,7 +13,8 @@ namespace {
 // Rows are read under a storage identifier, which TRUNCATE or a swap of names replaces. So a
 // table's descriptor is validated whenever those rows are.
 void record_queried_tables(const PlanBody& body, Transaction& transaction) {
-  for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
+  for (const RequiredPrivilege& required : body.required_privileges) {
+    const Relation* relation = required.relation;
     if (relation->oid >= first_user_oid && !relation->sequence) {
       transaction.record_query_read(make_descriptor_key(relation->oid));
     }
@@ -42,10 +43,10 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
   // The role's name replaced "$user" in the search path that selected the plan.
   std::ignore = context.catalog->find_role(context.role_oid);
   require_schema_usage(*context.catalog, context.role_oid, body.used_schema_oids);
-  for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
+  for (const auto& [relation, privilege, owner_oid, columns] : body.required_privileges) {
     const Oid role_oid = owner_oid != 0 ? owner_oid : context.role_oid;
     // The author of a view, a policy or a standard body has resolved its names.
-    if (!has_privilege(*context.catalog, role_oid, relation->access, privilege)) {
+    if (!has_column_privileges(*context.catalog, role_oid, *relation, privilege, columns)) {
       require_privilege(*context.catalog, role_oid, *relation, privilege);
     }
     // A standard body reaches it without the search path.

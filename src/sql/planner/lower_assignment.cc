@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analysis/tree_traversal.h"
+#include "sql/catalog/privileges.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/conflict_arbiters.h"
@@ -209,8 +210,18 @@ void QueryLowering::lower_assignment(const ColumnAssignment& assignment, const M
 ConflictTarget QueryLowering::lower_conflict_target(const ConflictClause& clause,
                                                     const ModifyTarget& target) {
   if (!clause.constraint_name.empty()) {
-    require_privilege(*target.old_row.relation, Privilege::select, get_reading_role());
     const Index& index = resolve_arbiter_constraint(*target.node.table, clause.constraint_name);
+    std::vector<ColumnIndex> columns;
+    columns.reserve(index.keys.size());
+    for (const IndexKey& key : index.keys) {
+      columns.push_back(target.relations.size() == 1 ? key.column.value_or(system_column_index)
+                                                     : system_column_index);
+    }
+    require_privilege(*target.old_row.relation, Privilege::select, get_reading_role(), columns);
+    if (!target.node.table->column_grants.empty() && target.relations.size() > 1) {
+      require_privilege(*target.node.table, Privilege::select, target.relations[0].role_oid,
+                        columns);
+    }
     if (!index.is_unique && clause.action.command == CommandKind::update) {
       throw SqlError(SqlState::wrong_object_type,
                      "ON CONFLICT DO UPDATE not supported with exclusion constraints");

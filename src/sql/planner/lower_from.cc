@@ -179,6 +179,7 @@ PlanNodePtr QueryLowering::lower_relation(const FromItem& item, const Relation& 
         relation, item.alias.empty() ? relation.name : item.alias, /*needs_indexes=*/true);
     PlanNodePtr scan =
         lower_table_scan(range, item.find_source<RelationSource>()->excludes_partitions);
+    range.checks_columns = true;
     if (lock_clause && relation.kind == RelationKind::table) {
       level_->locked_tables.push_back({range.table, *lock_clause});
     }
@@ -200,6 +201,7 @@ PlanNodePtr QueryLowering::lower_relation(const FromItem& item, const Relation& 
       item, std::move(query), /*is_lateral=*/false, is_simple,
       [&](std::size_t index) -> std::string_view { return relation.columns[index].name; });
   ranges_[item.range].relation = &relation;
+  ranges_[item.range].checks_columns = true;
   return node;
 }
 

@@ -1,8 +1,10 @@
 // INSERT, UPDATE, DELETE and MERGE.
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/catalog/domain.h"
+#include "sql/catalog/privileges.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/planner/predicates.h"
 #include "sql/planner/query_lowering.h"
@@ -41,6 +43,16 @@ bool may_remove_unique_key(const ModifyNode& modify) {
   };
   return std::ranges::any_of(modify.actions, may_remove_key) ||
          (modify.conflict_action && may_remove_key(*modify.conflict_action));
+}
+
+// As columns of the relation that the statement names.
+std::vector<ColumnIndex> list_assigned_columns(const ResolvedAction& action) {
+  std::vector<ColumnIndex> columns = action.columns;
+  columns.resize(action.rows.empty() ? 0 : action.rows[0].size());
+  for (const ColumnAssignment& assignment : action.assignments) {
+    columns.push_back(assignment.column);
+  }
+  return columns;
 }
 
 }  // namespace
@@ -87,7 +99,7 @@ LoweredQuery QueryLowering::lower_modification(const Modification& modification)
 PlanNodePtr QueryLowering::lower_insert(const Modification& modification, ModifyTarget& target) {
   const ResolvedAction& action = modification.actions[0];
   const Relation& table = *target.node.table;
-  require_target_privilege(target, Privilege::insert);
+  require_target_privilege(target, Privilege::insert, list_assigned_columns(action));
   const std::vector<ColumnIndex> columns = list_insert_columns(action, target);
   const LoweredQuery source = action.sources.empty() ? LoweredQuery{make_node(SingleRowNode{})}
                                                      : lower_query(*action.sources[0]);
@@ -134,6 +146,7 @@ PlanNodePtr QueryLowering::lower_insert(const Modification& modification, Modify
     target.node.conflict_action = ModifyAction{.command = CommandKind::select};
     if (conflict->action.command == CommandKind::update) {
       (ranges_[modification.excluded_range] = target.new_row).is_target = false;
+      ranges_[modification.excluded_range].checks_columns = true;
       target.node.conflict_action = lower_action(conflict->action, target);
       target.node.conflict_action->condition = lower_clause(conflict->action.condition);
       target.node.conflict_view_conditions = target.view_conditions;
@@ -167,11 +180,11 @@ PlanNodePtr QueryLowering::lower_merge(const Modification& modification, ModifyT
 // The caller sets the condition. An insert has one row of values.
 ModifyAction QueryLowering::lower_action(const ResolvedAction& action, const ModifyTarget& target) {
   if (action.command == CommandKind::update) {
-    require_target_privilege(target, Privilege::update);
+    require_target_privilege(target, Privilege::update, list_assigned_columns(action));
     return lower_update_action(action, target);
   }
   if (action.command == CommandKind::insert) {
-    require_target_privilege(target, Privilege::insert);
+    require_target_privilege(target, Privilege::insert, list_assigned_columns(action));
     const Relation& table = *target.node.table;
     const std::vector<ColumnIndex> columns = list_insert_columns(action, target);
     return make_insert_action(table, columns,
@@ -258,14 +271,17 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
   const NestedLevel level(*this, query);
   ModifyTarget target =
       lower_target(context_.catalog->get_relation(source->oid), get_alias(item), command);
-  target.relations.emplace_back(&view, writer_oid);
+  target.relations.push_back({&view, writer_oid});
   target.excludes_partitions |= source->excludes_partitions;
 
   std::vector<std::optional<ColumnIndex>> table_columns;
   for (const NamedValue& column : query.get_columns().first(view.columns.size())) {
-    table_columns.push_back(column.value->kind == ResolvedKind::column
-                                ? target.table_columns[column.value->index]
-                                : std::nullopt);
+    const std::optional<ColumnIndex> source_column =
+        column.value->kind == ResolvedKind::column
+            ? std::optional(static_cast<ColumnIndex>(column.value->index))
+            : std::nullopt;
+    target.relations.back().source_columns.push_back(source_column);
+    table_columns.push_back(source_column ? target.table_columns[*source_column] : std::nullopt);
   }
   if (command != CommandKind::remove &&
       table_columns == std::vector<std::optional<ColumnIndex>>(table_columns.size())) {
@@ -291,9 +307,18 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
   return target;
 }
 
-void QueryLowering::require_target_privilege(const ModifyTarget& target, Privilege privilege) {
-  for (const auto& [relation, role_oid] : target.relations) {
-    require_privilege(*relation, privilege, role_oid);
+void QueryLowering::require_target_privilege(const ModifyTarget& target, Privilege privilege,
+                                             std::vector<ColumnIndex> columns) {
+  // The order of the checks determines the error, and that of the mapping is the opposite.
+  for (const TargetRelation& entry : target.relations) {
+    require_privilege(*entry.relation, privilege, entry.role_oid);
+  }
+  for (const auto& [relation, role_oid, source_columns] : std::views::reverse(target.relations)) {
+    require_privilege(*relation, privilege, role_oid, columns);
+    for (ColumnIndex& column : columns) {
+      column = column < source_columns.size() ? source_columns[column].value_or(system_column_index)
+                                              : system_column_index;
+    }
   }
 }
 

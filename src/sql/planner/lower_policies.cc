@@ -77,6 +77,7 @@ ExpressionPtr QueryLowering::lower_policy_condition(const StoredDefinition& defi
     policy_table_oids_.push_back(row.relation->oid);
   }
   const ScopedAssignment ranges(ranges_, RangeTable{{query->from[0].range, row}});
+  ranges_[query->from[0].range].checks_columns = false;
   const NestedLevel level(*this, *query);
   return lower_clause(query->where);
 }
@@ -108,7 +109,7 @@ ExpressionList QueryLowering::lower_target_policies(const ModifyTarget& target, 
       .relation = node.table,
       .first_slot = version == RowVersion::existing ? node.old_row_slot : node.new_row_slot};
   return lower_policies({.relation = node.table, .table = std::make_shared<TableReference>(row)},
-                        target.relations[0].second, commands, version);
+                        target.relations[0].role_oid, commands, version);
 }
 
 bool QueryLowering::reads_target(const Modification& modification) const {

@@ -20,8 +20,8 @@ struct RequiredPrivilege {
   Privilege privilege = Privilege::select;
   // The owner of the view that names the relation; zero for the current role.
   Oid role_oid = 0;
-
-  friend bool operator==(const RequiredPrivilege&, const RequiredPrivilege&) = default;
+  // Those that the statement reads or assigns. Recorded only if the relation has column grants.
+  std::vector<ColumnIndex> columns;
 };
 
 struct ExplainOptions {

@@ -39,6 +39,8 @@ struct LoweredRange {
   ExpressionPtr presence_test;
   // The target of a modification needs the SELECT privilege only if it is read.
   bool is_target = false;
+  // Another range whose references count for column privileges. Those of a policy do not.
+  bool checks_columns = false;
   // For the identifier of a WITH query: the table, or the work table within its recursive term.
   std::shared_ptr<CommonTable> common_table;
   const WorkTableScanNode* work_table = nullptr;

@@ -94,8 +94,8 @@ ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference
 
 ExpressionPtr QueryLowering::lower_range_read(const ResolvedExpression& reference) {
   const LoweredRange& range = ranges_[reference.range];
-  if (range.is_target) {
-    require_privilege(*range.relation, Privilege::select, get_reading_role());
+  if (range.is_target || (range.checks_columns && !range.relation->column_grants.empty())) {
+    require_read_privilege(*range.relation, reference);
   }
   const bool is_column = reference.kind == ResolvedKind::column;
   const bool has_definition =
@@ -248,11 +248,42 @@ Oid QueryLowering::get_reading_role() const {
   return reading_role_oid_;
 }
 
-void QueryLowering::require_privilege(const Relation& relation, Privilege privilege, Oid role_oid) {
-  const RequiredPrivilege requirement{&relation, privilege, role_oid};
-  if (std::ranges::count(body_.required_privileges, requirement) == 0) {
-    body_.required_privileges.push_back(requirement);
+void QueryLowering::require_privilege(const Relation& relation, Privilege privilege, Oid role_oid,
+                                      std::span<const ColumnIndex> columns) {
+  std::vector<RequiredPrivilege>& entries = body_.required_privileges;
+  auto entry = std::ranges::find_if(entries, [&](const RequiredPrivilege& required) {
+    return required.relation == &relation && required.privilege == privilege &&
+           required.role_oid == role_oid;
+  });
+  if (entry == entries.end()) {
+    entry = entries.insert(entry, {&relation, privilege, role_oid});
   }
+  if (relation.column_grants.empty()) {
+    return;
+  }
+  for (const ColumnIndex column : columns) {
+    if (std::ranges::count(entry->columns, column) == 0) {
+      entry->columns.push_back(column);
+    }
+  }
+}
+
+void QueryLowering::require_read_privilege(const Relation& relation,
+                                           const ResolvedExpression& reference) {
+  std::vector<ColumnIndex> columns;
+  if (reference.kind == ResolvedKind::column) {
+    columns = {static_cast<ColumnIndex>(reference.index)};
+  } else if (reference.kind == ResolvedKind::table_oid) {
+    // Also ctid, which contains the primary key.
+    columns = {system_column_index};
+  } else if (reference.relation_oid != 0) {
+    for (std::size_t index = 0; index < relation.columns.size(); ++index) {
+      if (relation.columns[index].is_visible()) {
+        columns.push_back(static_cast<ColumnIndex>(index));
+      }
+    }
+  }
+  require_privilege(relation, Privilege::select, get_reading_role(), columns);
 }
 
 }  // namespace quorate::sql

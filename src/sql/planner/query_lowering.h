@@ -57,6 +57,14 @@ class QueryLowering final : public ExpressionLowering {
     ScopedAssignment<Oid> reading_role_oid_;
   };
 
+  struct TargetRelation {
+    const Relation* relation = nullptr;
+    // The role whose privileges it needs.
+    Oid role_oid = 0;
+    // By a view's column: that of the relation below it, or nullopt if it is computed.
+    std::vector<std::optional<ColumnIndex>> source_columns;
+  };
+
   // A table, or an automatically updatable view of it.
   struct ModifyTarget {
     ModifyNode node;
@@ -76,8 +84,8 @@ class QueryLowering final : public ExpressionLowering {
     // The statement reads the rows, so the policies of SELECT apply too. False without row
     // security.
     bool is_read = false;
-    // The views and the table, each with the role whose privileges it needs.
-    std::vector<std::pair<const Relation*, Oid>> relations;
+    // The table, then the views above it.
+    std::vector<TargetRelation> relations;
 
     [[nodiscard]] ColumnIndex get_table_column(ColumnIndex column) const;
   };
@@ -101,7 +109,9 @@ class QueryLowering final : public ExpressionLowering {
                                    std::vector<Assignment>& assignments, std::string name = {});
   // The owner of the innermost open view, or zero for the current role.
   [[nodiscard]] Oid get_reading_role() const;
-  void require_privilege(const Relation& relation, Privilege privilege, Oid role_oid);
+  void require_privilege(const Relation& relation, Privilege privilege, Oid role_oid,
+                         std::span<const ColumnIndex> columns = {});
+  void require_read_privilege(const Relation& relation, const ResolvedExpression& reference);
 
   // lower_select.cc
   LoweredQuery lower_select(const ResolvedQuery& query);
@@ -209,7 +219,8 @@ class QueryLowering final : public ExpressionLowering {
   PlanNodePtr lower_target_scan(const ModifyTarget& target);
   PlanNodePtr lower_view_rows(const Relation& view, Slot first_slot);
   ModifyTarget lower_target_view(const Relation& view, CommandKind command);
-  void require_target_privilege(const ModifyTarget& target, Privilege privilege);
+  void require_target_privilege(const ModifyTarget& target, Privilege privilege,
+                                std::vector<ColumnIndex> columns = {});
 
   // lower_assignment.cc
   ExpressionPtr lower_default_value(const Relation& table, ColumnIndex column_index);

@@ -45,11 +45,24 @@ QueryPtr try_load_view_query(StatementContext& context, const Relation& view) {
   }
 }
 
+bool has_any_privilege(const SystemScan& scan, const AccessControl& access) {
+  return std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
+    return has_privilege(scan.catalog, scan.context.role_oid, access, name.privilege);
+  });
+}
+
+// Precondition: is_shown(scan, relation).
+bool is_column_shown(const SystemScan& scan, const Relation& relation, const Column& column) {
+  const auto index = static_cast<std::size_t>(&column - relation.columns.data());
+  return column.is_visible() && (relation.column_grants.empty() ||
+                                 has_any_privilege(scan, merge_column_access(relation, index)));
+}
+
 template <void (*scan_column)(SystemScan&, const Relation&, const Column&, int number)>
 void scan_each_column(SystemScan& scan, const Relation& relation) {
   if (is_shown(scan, relation)) {
     visit_numbered_columns(relation, [&](const Column& column, int number) {
-      if (column.is_visible()) {
+      if (is_column_shown(scan, relation, column)) {
         scan_column(scan, relation, column, number);
       }
     });
@@ -79,7 +92,7 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
     return;
   }
   visit_numbered_columns(relation, [&](const Column& column, int number) {
-    if (!column.is_visible()) {
+    if (!is_column_shown(scan, relation, column)) {
       return;
     }
     set_type_columns(scan, column.type);
@@ -335,10 +348,7 @@ bool is_shown(const SystemScan& scan, const Relation& relation) {
   return !relation.sequence && !relation.is_materialized_view() &&
          relation.kind != RelationKind::composite_type &&
          !is_other_temporary_schema(scan.get_schema_name(relation), scan.context.search_path) &&
-         std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
-           return has_privilege(scan.catalog, scan.context.role_oid, relation.access,
-                                name.privilege);
-         });
+         has_any_privilege(scan, merge_column_access(relation, std::nullopt));
 }
 
 TypeDimensions get_type_dimensions(Type type) {

@@ -98,10 +98,24 @@ Value has_any_privilege(const FunctionCall& call, const auto* descriptor,
   });
 }
 
-template <std::uint16_t valid_privileges>
-Value has_relation_privilege(const FunctionCall& call) {
+Value has_table_privilege(const FunctionCall& call) {
   const Oid oid = resolve_oid(call, call.get_argument_count() - 2, types::regclass);
-  return has_any_privilege(call, get_catalog(call).find_relation(oid), valid_privileges);
+  return has_any_privilege(call, get_catalog(call).find_relation(oid), all_table_privileges);
+}
+
+// Nullopt stands for any column.
+Value test_column_privileges(const FunctionCall& call, const Relation& relation,
+                             std::optional<std::size_t> column) {
+  const struct {
+    AccessControl access;
+  } descriptor{merge_column_access(relation, column)};
+  return has_any_privilege(call, &descriptor, all_column_privileges);
+}
+
+Value has_any_column_privilege(const FunctionCall& call) {
+  const Relation* relation = get_catalog(call).find_relation(
+      resolve_oid(call, call.get_argument_count() - 2, types::regclass));
+  return relation != nullptr ? test_column_privileges(call, *relation, std::nullopt) : Value();
 }
 
 Value has_sequence_privilege(const FunctionCall& call) {
@@ -139,7 +153,6 @@ Value has_role(const FunctionCall& call) {
   });
 }
 
-// The role has the privileges of a column if it has those of the table.
 Value has_column_privilege(const FunctionCall& call) {
   const std::size_t column_index = call.get_argument_count() - 2;
   const Relation* relation =
@@ -149,19 +162,21 @@ Value has_column_privilege(const FunctionCall& call) {
   }
   const Value& key = call[column_index];
   const bool is_number = key.get_kind() == ValueKind::integer;
-  bool has_column = false;
+  std::optional<std::size_t> index;
   visit_numbered_columns(*relation, [&](const Column& column, int number) {
-    has_column |= column.is_visible() &&
-                  (is_number ? number == key.get_integer() : column.name == key.get_string());
+    if (column.is_visible() &&
+        (is_number ? number == key.get_integer() : column.name == key.get_string())) {
+      index = static_cast<std::size_t>(&column - relation->columns.data());
+    }
   });
-  if (!has_column && !is_number) {
+  if (!index && !is_number) {
     throw_sql_error(SqlState::undefined_column, R"(column "{}" of relation "{}" does not exist)",
                     key.get_string(), relation->name);
   }
   std::vector<Value> arguments(call.arguments.begin(), call.arguments.end());
   arguments.erase(arguments.end() - 2);
-  return has_any_privilege({arguments, call.function, call.context},
-                           has_column ? relation : nullptr, all_column_privileges);
+  return index ? test_column_privileges({arguments, call.function, call.context}, *relation, index)
+               : Value();
 }
 
 // For an object whose privileges cannot be changed. Only superusers have "create".
@@ -289,10 +304,8 @@ void register_version_4_functions(FunctionRegistry& registry) {
 }  // namespace
 
 void register_privilege_functions(FunctionRegistry& registry) {
-  add_privilege_function(registry, "has_table_privilege",
-                         has_relation_privilege<all_table_privileges>);
-  add_privilege_function(registry, "has_any_column_privilege",
-                         has_relation_privilege<all_column_privileges>);
+  add_privilege_function(registry, "has_table_privilege", has_table_privilege);
+  add_privilege_function(registry, "has_any_column_privilege", has_any_column_privilege);
   add_privilege_function(registry, "has_sequence_privilege", has_sequence_privilege);
   add_privilege_function(registry, "has_schema_privilege", has_schema_privilege);
   add_privilege_function(registry, "pg_has_role", has_role);

@@ -54,8 +54,11 @@ template <bool includes_public>
 void scan_column_privileges(SystemScan& scan, const Relation& relation) {
   for (const Column& column : relation.columns) {
     if (column.is_visible() && has_table_privileges(relation)) {
-      emit_grants<includes_public>(scan, relation.access, all_column_privileges,
-                                   {scan.get_schema_name(relation), relation.name, column.name});
+      emit_grants<includes_public>(
+          scan,
+          merge_column_access(relation,
+                              static_cast<std::size_t>(&column - relation.columns.data())),
+          all_column_privileges, {scan.get_schema_name(relation), relation.name, column.name});
     }
   }
 }

@@ -140,8 +140,22 @@ void scan_attributes(SystemScan& scan, const Relation& relation) {
     }
   }
   visit_numbered_columns(relation, [&](const Column& column, int number) {
+    const auto entry =
+        relation.column_grants.find(static_cast<std::size_t>(&column - relation.columns.data()));
+    const bool has_grants = entry != relation.column_grants.end();
+    if (has_grants) {
+      std::vector<Value> items;
+      for (const Grant& grant : entry->second) {
+        items.push_back(Value::from_string(format_access_item(
+            scan.catalog, grant.grantee, relation.access.owner, grant.privileges)));
+      }
+      scan.set_column("attacl", Value::from_array(std::move(items)));
+    }
     emit_attribute(scan, relation.oid, number, column,
                    relation.parent_oid != 0 && column.is_visible());
+    if (has_grants) {
+      scan.set_column("attacl", Value());
+    }
   });
   for (const Index& index : list_named_indexes(relation)) {
     const std::vector<std::string> names = relation.list_key_names(index);

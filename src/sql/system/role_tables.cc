@@ -139,6 +139,13 @@ void scan_role_dependencies(SystemScan& scan) {
   scan_objects(scan.catalog.get_databases(), pg_database_oid);
   scan_objects(scan.catalog.get_schemas(), pg_namespace_oid);
   scan_objects(scan.catalog.get_relations(), pg_class_oid);
+  for (const auto& [oid, relation] : scan.catalog.get_relations()) {
+    for (const auto& [column, grants] : relation->column_grants) {
+      scan.set_column("objsubid", column + 1);
+      emit_role_dependencies(scan, pg_class_oid, oid, {.grants = grants});
+    }
+  }
+  scan.set_column("objsubid", 0);
   scan_objects(scan.catalog.get_enums(), pg_type_oid);
   scan_objects(scan.catalog.get_domains(), pg_type_oid);
   scan_objects(scan.catalog.get_routines(), pg_proc_oid);

@@ -39,10 +39,6 @@ inline constexpr Oid internal_language_oid = 12;
 inline constexpr Oid sql_language_oid = 14;
 inline constexpr Oid plpgsql_language_oid = 13563;
 
-// The table privileges that also apply to each of its columns.
-inline constexpr std::uint16_t all_column_privileges = combine_privileges(
-    Privilege::insert, Privilege::select, Privilege::update, Privilege::references);
-
 // Converts the C++ form of a system column's value.
 // NOLINTBEGIN(google-explicit-constructor)
 struct Cell {

@@ -178,7 +178,7 @@ const Relation& resolve_sequence(const StatementContext& context, std::int64_t o
   const Relation* table = catalog.find_relation(sequence->sequence->owning_table_oid);
   if (!is_identity_sequence(catalog, *sequence) ||
       std::ranges::count(sufficient_privileges, Privilege::usage) == 0 ||
-      !has_privilege(catalog, context.role_oid, table->access, Privilege::insert)) {
+      !has_column_privileges(catalog, context.role_oid, *table, Privilege::insert, {})) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for sequence {}",
                     sequence->name);
   }

@@ -262,3 +262,14 @@ def test_stored_settings_are_valid_on_both_releases(new, old):
     assert set(new_values) <= set(refused_assignments)
     for name, value in refused_assignments:
         assert try_execute(old, f"SET {name} = '{value}'").sqlstate != SUCCESS
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "GRANT SELECT (id) ON items TO PUBLIC",
+        "CREATE VIEW added WITH (security_invoker) AS TABLE items",
+    ],
+)
+def test_new_privilege_rules_are_not_stored(new, upgraded, statement):
+    assert_upgrade_required(new, upgraded, [statement], 1)

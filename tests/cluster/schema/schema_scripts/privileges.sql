@@ -13,7 +13,6 @@ GRANT INSERT ON events TO scanners;
 GRANT SELECT ON names TO PUBLIC;
 GRANT USAGE ON events TO scanners;
 GRANT SELECT ON events TO missing;
-GRANT SELECT (name) ON salaries TO scanners; -- expect 0A000
 SET ROLE scanner;
 INSERT INTO privileges.events (n) VALUES (1);
 RESET ROLE;
