@@ -29,5 +29,5 @@ Timing and conflicts remain, as in PostgreSQL.
 ## The schema of a policy's table
 
 Each execution checked `USAGE` on the schemas of all its tables, so a policy could not read a list of members in a private schema.
-A policy's tables are now exempt, as in PostgreSQL. Views are not: in release 0.5.0, revoking that privilege from the owner closes
+A policy's tables are now exempt, as in PostgreSQL. So are those of a [new view](bugs/view-needed-schema-usage.md), but not of an older one: in release 0.5.0, revoking that privilege from the owner closes
 a view, and an upgrade must not reopen it.

@@ -578,6 +578,9 @@ struct Relation {
   StoredDefinition view_query;
   // Only while view_query is text.
   std::vector<ViewDependency> view_text_dependencies;
+  // False for a view from below cluster version 6, whose owner needs USAGE on the schemas of its
+  // relations at each execution. Revoking that may be how the view was disabled.
+  bool skips_schema_usage = false;
 
   std::optional<SequenceOptions> sequence;
 
@@ -662,7 +665,7 @@ struct Relation {
             !triggers.empty() || ignores_foreign_keys || is_unlogged ||
             commit_action != CommitAction::preserve_rows || is_unpopulated || partitioning ||
             parent_oid != 0 || !policies.empty() || has_row_security || forces_row_security ||
-            !column_grants.empty() || attributes != ElementAttributes{})) {
+            !column_grants.empty() || skips_schema_usage || attributes != ElementAttributes{})) {
       archive(pending_expiry);
       serialize_trailing_tagged_fields(
           archive, tag_field<1>(rewritten_checks), tag_field<30>(attributes.key_names),
@@ -677,7 +680,7 @@ struct Relation {
           tag_field<211>(attributes.key_operator_classes),
           tag_field<212>(attributes.text_library_versions),
           tag_field<213>(attributes.token_methods), tag_field<220>(attributes.column_storages),
-          tag_field<221>(column_grants));
+          tag_field<221>(column_grants), tag_field<222>(skips_schema_usage));
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {

@@ -9,6 +9,7 @@
 #include "sql/definitions/stored_definition.h"
 #include "sql/planner/query_lowering.h"
 #include "sql/types/value_io.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -160,6 +161,7 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
     throw_view_recursion(view);
   }
   store_view_query(view, *query, ddl.context);
+  view.skips_schema_usage = ddl.context.transaction->get_cluster_version() >= ClusterVersion::v6;
   ddl.editor.put_descriptor(std::move(view));
 }
 

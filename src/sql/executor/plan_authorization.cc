@@ -43,6 +43,10 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
   // The role's name replaced "$user" in the search path that selected the plan.
   std::ignore = context.catalog->find_role(context.role_oid);
   require_schema_usage(*context.catalog, context.role_oid, body.used_schema_oids);
+  for (const auto& [owner_oid, schema_oid] : body.view_schema_usages) {
+    require_privilege(*context.catalog, owner_oid != 0 ? owner_oid : context.role_oid,
+                      context.catalog->get_schema(schema_oid), Privilege::usage);
+  }
   for (const auto& [relation, privilege, owner_oid, columns] : body.required_privileges) {
     const Oid role_oid = owner_oid != 0 ? owner_oid : context.role_oid;
     // The author of a view, a policy or a standard body has resolved its names.

@@ -72,6 +72,9 @@ struct PlanBody {
   std::set<Oid> used_schema_oids;
   // And EXECUTE on these.
   std::set<Oid> inlined_routine_oids;
+  // Each is a role, or zero for the current one, and a schema on which it needs USAGE. See
+  // Relation::skips_schema_usage.
+  std::set<std::pair<Oid, Oid>> view_schema_usages;
   std::optional<ExplainOptions> explain;
   PlanAssumptions assumptions;
   // Null if the plan is used for every execution.

@@ -34,6 +34,20 @@ std::set<const ResolvedExpression*> collect_skippable_columns(const ResolvedExpr
   return columns;
 }
 
+class RelationCollector final : public TreeVisitor {
+ public:
+  bool visit_expression(const ResolvedExpression& /*expression*/, std::size_t /*depth*/) override {
+    return true;
+  }
+  void visit_item(const FromItem& item) override {
+    if (const auto* source = item.find_source<RelationSource>()) {
+      relation_oids.insert(source->oid);
+    }
+  }
+
+  std::set<Oid> relation_oids;
+};
+
 }  // namespace
 
 void throw_view_recursion(const Relation& view) {
@@ -61,6 +75,14 @@ QueryLowering::OpenView::OpenView(QueryLowering& lowering, const Relation& view)
   check_stack_space();
   if (std::ranges::count(lowering.open_views_, &view) > 0) {
     throw_view_recursion(view);
+  }
+  if (!view.skips_schema_usage) {
+    RelationCollector collector;
+    walk_tree(*query_, collector);
+    for (const Oid oid : collector.relation_oids) {
+      lowering.body_.view_schema_usages.emplace(
+          lowering.get_reading_role(), lowering.context_.catalog->get_relation(oid).schema_oid);
+    }
   }
   lowering.open_views_.push_back(&view);
 }

@@ -273,3 +273,28 @@ def test_stored_settings_are_valid_on_both_releases(new, old):
 )
 def test_new_privilege_rules_are_not_stored(new, upgraded, statement):
     assert_upgrade_required(new, upgraded, [statement], 1)
+
+
+def test_upgrade_does_not_enable_a_view_whose_owner_lost_schema_usage(tmp_path):
+    definition = "VIEW shown AS SELECT (SELECT 1 FROM private.secrets) AS value"
+    with Cluster(tmp_path, node_count=1) as cluster:
+        cluster.binary_directory = get_release_directory(EARLIER_RELEASE)
+        node = cluster.initialize_cluster().nodes[0]
+        wait_until(
+            lambda: node.get_status()["cluster_version"] == EARLIER_RELEASE, "the version rises"
+        )
+        node.execute_sql(
+            f"""CREATE SCHEMA private; CREATE TABLE private.secrets (); CREATE ROLE author;
+                GRANT SELECT ON private.secrets TO author;
+                CREATE {definition}; ALTER VIEW shown OWNER TO author"""
+        )
+        node.stop_process()
+        cluster.binary_directory = BINARY_DIRECTORY
+        cluster.start_nodes()
+        wait_until(
+            lambda: node.get_status()["cluster_version"] > EARLIER_RELEASE, "the version rises"
+        )
+        with node.open_connection() as connection:
+            assert try_execute(connection, "TABLE shown").sqlstate == "42501"
+            connection.execute(f"CREATE OR REPLACE {definition}")
+            assert try_execute(connection, "TABLE shown").sqlstate == SUCCESS
