@@ -123,6 +123,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Routines run on the origin, inside the calling statement](routines.md)
 - [ctid without physical addresses](row-locators.md)
 - [Row security makes a plan specific to its role](row-security.md)
+- [Column privileges](column-privileges.md)
 - [Session settings in stored values](session-settings.md)
 - [Statement descriptions](statement-descriptions.md)
 - [Statement frames](statement-frames.md)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "sql/analysis/tree_traversal.h"
 #include "sql/types/interval.h"
@@ -49,6 +50,61 @@ bool is_width_dependent_cast(const ResolvedExpression& node) {
          !node.type.is(types::float4) && !node.type.is(types::float8);
 }
 
+// Whether a value that both types can hold means the same in each.
+bool is_equivalent_type(Type left, Type right) {
+  if (is_array_type(left) != is_array_type(right)) {
+    return false;
+  }
+  left = get_scalar_type(left);
+  right = get_scalar_type(right);
+  return left.is(right) || (is_integer_type(left) && is_integer_type(right)) ||
+         (is_text_type(left) && is_text_type(right));
+}
+
+// The nodes in preorder, without the casts that either keep a value or fail.
+std::vector<const ResolvedExpression*> list_operations(const ResolvedExpression& root) {
+  std::vector<const ResolvedExpression*> nodes;
+  walk_expressions(root, [&](const ResolvedExpression& node, std::size_t /*depth*/) {
+    const bool is_neutral_cast =
+        node.kind == ResolvedKind::cast &&
+        (preserves_stored_values(node.arguments[0]->type, node.type) ||
+         (is_integer_type(get_scalar_type(node.type)) && node.type.domain_oid == 0 &&
+          is_equivalent_type(node.arguments[0]->type, node.type)));
+    if (!is_neutral_cast) {
+      nodes.push_back(&node);
+    }
+    return true;
+  });
+  return nodes;
+}
+
+// Whether the nodes have equal results for equal arguments.
+bool is_equivalent_operation(const ResolvedExpression& original,
+                             const ResolvedExpression& adapted) {
+  if (original.kind != adapted.kind || original.arguments.size() != adapted.arguments.size() ||
+      (original.call == nullptr) != (adapted.call == nullptr) ||
+      !is_equivalent_type(original.type, adapted.type)) {
+    return false;
+  }
+  if (adapted.call == nullptr) {
+    return !is_width_dependent_cast(adapted);
+  }
+  const FunctionDefinition& old_overload = original.get_overload();
+  const FunctionDefinition& overload = adapted.get_overload();
+  if (overload.routine_oid != 0) {
+    return false;
+  }
+  // These have one result at every width at which they do not fail.
+  constexpr std::array arithmetic_names = {"+", "-", "*", "/", "%", "abs"};
+  if (overload.comparison || std::ranges::count(arithmetic_names, overload.name) > 0) {
+    return old_overload.routine_oid == 0 && old_overload.name == overload.name &&
+           std::ranges::equal(original.call->function.argument_types,
+                              adapted.call->function.argument_types, is_equivalent_type);
+  }
+  return &old_overload == &overload &&
+         std::ranges::count(overload.parameter_types, TypeCategory::pseudo, get_type_category) == 0;
+}
+
 }  // namespace
 
 bool preserves_stored_values(Type source, Type target) {
@@ -91,24 +147,10 @@ bool changes_base_type(const Relation& old_table, const Relation& new_table,
 }
 
 bool may_change_result(const ResolvedExpression& original, const ResolvedExpression& adapted) {
-  // These have one result at every width at which they do not fail.
-  constexpr std::array arithmetic_names = {"+", "-", "*", "/", "%", "abs"};
-  return contains_node(adapted, [&](const ResolvedExpression& node, std::size_t /*depth*/) {
-    if (node.call == nullptr) {
-      return is_width_dependent_cast(node);
-    }
-    const FunctionDefinition& overload = node.get_overload();
-    if (overload.routine_oid != 0) {
-      return true;
-    }
-    const auto is_same_call = [&](const ResolvedExpression& other, std::size_t /*depth*/) {
-      return other.call != nullptr && &other.get_overload() == &overload;
-    };
-    return !overload.comparison && std::ranges::count(arithmetic_names, overload.name) == 0 &&
-           (std::ranges::count(overload.parameter_types, TypeCategory::pseudo, get_type_category) >
-                0 ||
-            !contains_node(original, is_same_call));
-  });
+  return !std::ranges::equal(list_operations(original), list_operations(adapted),
+                             [](const ResolvedExpression* left, const ResolvedExpression* right) {
+                               return is_equivalent_operation(*left, *right);
+                             });
 }
 
 }  // namespace quorate::sql

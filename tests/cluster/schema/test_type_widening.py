@@ -109,10 +109,22 @@ def test_conversion_is_no_widening(shared_cluster, databases, old_type, value, n
     assert_same_results(shared_cluster, databases, key)
 
 
-@pytest.mark.parametrize("key", ["x << 31", "x::bit(64)", "to_hex(x)"])
-def test_index_that_depends_on_the_width_is_rebuilt(shared_cluster, databases, key):
-    create_table(databases, "int", "-7", key)
+@pytest.mark.parametrize(
+    ("old_type", "value", "new_type", "key"),
+    [
+        ("int", "-7", "bigint", "x << 31"),
+        ("int", "-7", "bigint", "x::bit(64)"),
+        ("int", "-7", "bigint", "to_hex(x)"),
+        ("int", "-7", "bigint", "to_hex(x) || to_hex(id::bigint)"),
+        ("int", "200", "bigint", "(id::bigint << 40) | (x << 24)"),
+        ("varchar(9)", "1 ", "text", "CASE x WHEN id::char(3) THEN 1 ELSE 0 END"),
+    ],
+)
+def test_index_with_a_new_result_is_rebuilt(
+    shared_cluster, databases, old_type, value, new_type, key
+):
+    create_table(databases, old_type, value, key)
     for database in databases:
         database.connection.execute("DROP PUBLICATION widened")
-        database.connection.execute("ALTER TABLE t ALTER x TYPE bigint")
+        database.connection.execute(f"ALTER TABLE t ALTER x TYPE {new_type}")
     assert_same_results(shared_cluster, databases, key)
