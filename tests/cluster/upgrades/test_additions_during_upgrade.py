@@ -275,6 +275,12 @@ def test_new_privilege_rules_are_not_stored(new, upgraded, statement):
     assert_upgrade_required(new, upgraded, [statement], 1)
 
 
+@pytest.mark.parametrize("is_transactional", [True, False])
+def test_logical_message_is_not_logged(new, is_transactional):
+    statement = f"SELECT pg_logical_emit_message({is_transactional}, 'heartbeat', 'x')"
+    assert try_execute(new, statement).sqlstate == UPGRADE_REQUIRED
+
+
 def test_upgrade_does_not_enable_a_view_whose_owner_lost_schema_usage(tmp_path):
     definition = "VIEW shown AS SELECT (SELECT 1 FROM private.secrets) AS value"
     with Cluster(tmp_path, node_count=1) as cluster:

@@ -1,5 +1,6 @@
 #include "sql/session/replication/slot_functions.h"
 
+#include "sql/catalog/version_requirements.h"
 #include "sql/feed/change_encoder.h"
 #include "sql/feed/wire_fields.h"
 #include "sql/functions/registry.h"
@@ -35,6 +36,9 @@ Value get_current_lsn(const FunctionCall& call) {
 Value emit_message(const FunctionCall& call) {
   auto& session = call.context.get_service<SessionState>();
   const StatementContext& context = session.environment.get_context();
+  // An earlier release cannot apply a log record.
+  require_cluster_version(context.transaction->get_cluster_version(), ClusterVersion::v6,
+                          "pg_logical_emit_message");
   const bool is_transactional = call.get_bool(0);
   const std::string record = encode(ChangeRecord(MessageRecord{
       context.database_oid, is_transactional, call.get_string(1), call.get_string(2)}));
