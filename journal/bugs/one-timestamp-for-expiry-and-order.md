@@ -12,9 +12,12 @@ Waiting for a round trip after each gap does not end that. A jump can be as shor
 
 **An attempt, undone.** The timestamp was limited to the highest time that a peer had reported, without extrapolation. The test below then passed. But with correct clocks on slow links, timestamps were 119 ms late, so rows outlive their `ttl` by as much on every such cluster. Two tests of `restore --time` got a refusal instead of a restore. A separate record of the estimate would repair those, but not the late expiry.
 
-**The fix.** The argument above covers only the sequencer. Its batch is not stable until another node has written it, and that node's clocks have not jumped. So a node delays the write of a batch whose expiry clock is ahead of both its own clock and its median (`ExpiryWait`). With correct clocks a batch arrives after its time, and costs one comparison. After a jump, commits wait for as long as the jump.
+**The fix.** The argument above covers only the sequencer. Its batch is not stable until another node has written it, and that node's clocks have not jumped. So a node delays the write of a batch whose expiry clock is ahead of every clock that it knows, with the sequencer's counted as it was a second earlier (`ExpiryWait`). With correct clocks a batch arrives after its time, and costs one comparison. After a jump, commits wait for as long as the jump.
 
-A lead of 5 ms is tolerated, because the medians of two nodes differ by the delays of their heartbeats. Some tolerance must remain: a sequencer that is ahead by less than a batch's transit looks like a faster link. A lead above the expiry clock's headroom does not wait, since only clocks that went back cause it.
+The first version compared with the follower's median. With clocks up to 400 ms apart, 5 of 100 seeds of the simulator's `slow-parts` then had commits of 63 to 133 ms, because a slow node was in one median and missing from the other.
+Comparing with the fastest follower left two seeds, in which the sequencer heard only two clocks, and its own was the fastest of all.
+
+A lead of 5 ms is tolerated, because the estimates depend on the delays of heartbeats. Some tolerance must remain: a sequencer that is ahead by less than a batch's transit looks like a faster link. A lead above the expiry clock's headroom does not wait, since only clocks that went back cause it.
 
 **Rejected on paper.** Stopping the expiry clock for a round trip after each gap between two readings: a linearizable read would see expired rows after every delay in scheduling. Delaying the apply instead of the write: the sequencer would still apply by its own clock.
 

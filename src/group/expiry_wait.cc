@@ -7,9 +7,27 @@
 
 namespace quorate {
 
+PeerTimes estimate_peer_times(const std::map<NodeId, Peer>& peers, NodeId sequencer,
+                              MonotonicTime current_time) {
+  PeerTimes times;
+  for (const auto& [node, peer] : peers) {
+    if (peer.has_answered_since(MonotonicTime::min())) {
+      const WallTime time = peer.estimate_wall_time(WallTime::max(), current_time);
+      times.of_all = std::max(times.of_all, time);
+      times.of_followers = std::max(times.of_followers, node != sequencer ? time : WallTime());
+    }
+  }
+  return times;
+}
+
 bool ExpiryWait::delay_write(std::span<const Batch> batches, WallTime wall_time,
                              MonotonicTime current_time,
-                             absl::FunctionRef<WallTime()> estimate_cluster_time) {
+                             absl::FunctionRef<PeerTimes()> estimate_times) {
+  if (current_time >= next_sample_time_) {
+    next_sample_time_ = current_time + ExpiryLimit::max_headroom;
+    peer_leads_[sample_count_++ % peer_leads_.size()] =
+        std::max(estimate_times().of_all - wall_time, Duration::zero());
+  }
   if (end_time_ && current_time < *end_time_) {
     return true;
   }
@@ -27,11 +45,10 @@ bool ExpiryWait::delay_write(std::span<const Batch> batches, WallTime wall_time,
     return false;
   }
   // This node's own wall clock may be slow.
-  const WallTime cluster_time = estimate_cluster_time();
-  const Duration lead = clock - std::max(cluster_time, wall_time);
+  const Duration lead =
+      clock - std::max(estimate_times().of_followers, wall_time + std::ranges::min(peer_leads_));
   // No jump gains more than the headroom. A larger lead means that the wall clocks have gone back.
-  if (cluster_time == WallTime() || lead <= max_tolerated_lead ||
-      lead > ExpiryLimit::max_headroom) {
+  if (lead <= max_tolerated_lead || lead > ExpiryLimit::max_headroom) {
     return false;
   }
   end_time_ = current_time + lead;

@@ -147,9 +147,9 @@ void GroupMember::set_service_status(const ServiceStatus& status) {
 }
 
 GroupEffects GroupMember::take_effects() {
-  if (!expiry_wait_.delay_write(context_.disk.get_queued_batches(), context_.wall_time,
-                                context_.current_time,
-                                [this] { return estimate_cluster_time().earliest; })) {
+  if (!expiry_wait_.delay_write(
+          context_.disk.get_queued_batches(), context_.wall_time, context_.current_time,
+          [this] { return estimate_peer_times(get_peers(), sequencer_, context_.current_time); })) {
     context_.effects.log_write = context_.disk.start_write(is_verified(), context_.current_time);
   }
   send_heartbeats();

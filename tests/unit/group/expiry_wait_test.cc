@@ -19,13 +19,16 @@ class ExpiryWaitTest : public testing::Test {
         "");
   }
   bool delay_write(Duration elapsed = {}) {
-    return wait_.delay_write(batches_, true_time + elapsed + own_clock_error_, start_time + elapsed,
-                             [&] { return true_time + elapsed; });
+    return wait_.delay_write(
+        batches_, true_time + elapsed + own_clock_error_, start_time + elapsed, [&] {
+          return PeerTimes{true_time + elapsed + sequencer_clock_error_, true_time + elapsed};
+        });
   }
 
   ExpiryWait wait_;
   std::vector<Batch> batches_;
   Duration own_clock_error_{0};
+  Duration sequencer_clock_error_{0};
 };
 
 TEST_F(ExpiryWaitTest, WriteWaitsUntilTheClocksReachItsExpiryClock) {
@@ -41,6 +44,20 @@ TEST_F(ExpiryWaitTest, LaterBatchesDoNotProlongAWait) {
   EXPECT_TRUE(delay_write());
   queue_batch(200ms);
   EXPECT_FALSE(delay_write(100ms));
+}
+
+TEST_F(ExpiryWaitTest, OnlyANewLeadOfTheSequencersClockDelaysAWrite) {
+  sequencer_clock_error_ = 100ms;
+  for (const Duration elapsed : {0s, 1s, 2s}) {
+    EXPECT_FALSE(delay_write(elapsed));
+  }
+  queue_batch(3s + 100ms);
+  EXPECT_FALSE(delay_write(3s));
+  sequencer_clock_error_ = 400ms;
+  queue_batch(4s + 400ms);
+  EXPECT_TRUE(delay_write(4s));
+  EXPECT_TRUE(delay_write(4s + 299ms));
+  EXPECT_FALSE(delay_write(4s + 300ms));
 }
 
 TEST_F(ExpiryWaitTest, SlowOwnClockDelaysNoWrite) {
