@@ -37,7 +37,10 @@ def test_replaced_node_serves_a_slot_from_the_log_of_a_peer(create_cluster):
     target.kill_process()
     writer.execute_sql("INSERT INTO parcels VALUES (2)")
     # A staged commit, whose records need several replies.
-    writer.execute_sql("INSERT INTO parcels SELECT generate_series(3, 100000)")
+    writer.execute_sql("INSERT INTO parcels SELECT generate_series(3, 99990)")
+    # These follow it in the same reply.
+    for key in range(99991, 100001):
+        writer.execute_sql("INSERT INTO parcels VALUES (%s)", [key])
     replaced.kill_process()
     shutil.rmtree(replaced.data_directory)
     source.start_nodes()

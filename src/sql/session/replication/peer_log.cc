@@ -13,7 +13,8 @@ struct EntryRecords {
   WallTime timestamp;
   // The encoded log records.
   std::string mutations;
-  std::optional<StagedMutations> staged_commit;
+  // Empty, or an encoded StagedMutations, whose trailing fields need a buffer of their own.
+  std::string staged_commit;
 
   void serialize(auto& archive) { archive(sequence_number, timestamp, mutations, staged_commit); }
 };
@@ -40,7 +41,7 @@ LogRecordsReply make_reply(const OrderedTail& tail, SequenceNumber after) {
   for (std::size_t index = 0; index < tail.staged_commits.size(); ++index) {
     const OrderedCommit& entry = tail.staged_entries[index];
     if (const StagedMutations& staged = tail.staged_commits[index]; staged.log_record_kinds != 0) {
-      entries.push_back({entry.sequence_number, entry.timestamp, {}, staged});
+      entries.push_back({entry.sequence_number, entry.timestamp, {}, encode(staged)});
     }
   }
   std::ranges::sort(entries, {}, &EntryRecords::sequence_number);
@@ -61,8 +62,8 @@ LogRecordsReply make_reply(const OrderedTail& tail, SequenceNumber after) {
 OrderedTail make_tail(LogRecordsReply reply) {
   OrderedTail tail{reply.last_sequence_number};
   for (auto& [sequence_number, timestamp, mutations, staged_commit] : reply.entries) {
-    if (staged_commit) {
-      tail.staged_commits.push_back(*std::move(staged_commit));
+    if (!staged_commit.empty()) {
+      tail.staged_commits.push_back(decode<StagedMutations>(staged_commit));
       tail.staged_entries.push_back({sequence_number, {}, timestamp});
     } else {
       tail.commits.push_back({sequence_number, SharedBytes(std::move(mutations)), timestamp});
