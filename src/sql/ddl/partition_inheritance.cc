@@ -157,8 +157,8 @@ class PartitionUpdater {
         return;
       }
     }
-    // Its functions will run as the partition's owner.
-    if (original.has_expressions()) {
+    // Its functions will run as the partition's owner, and the scan ends with SET NOT NULL.
+    if (original.has_expressions() || needs_scan) {
       ddl_.require_owner(table);
     }
     Index index = original;

@@ -243,3 +243,15 @@ def test_partition_created_during_primary_key_build_gets_the_key(sessions):
         with pytest.raises(psycopg.errors.UniqueViolation):
             sessions.nodes[0].execute_sql(f"INSERT INTO scans VALUES (1, {new_day})")
     assert sessions.fetch_rows("SELECT bool_and(indisvalid) FROM pg_index") == [(True,)]
+
+
+def test_primary_key_needs_the_partitions_whose_columns_become_not_null(shared_cluster):
+    with shared_cluster.nodes[0].open_connection() as connection:
+        connection.execute(
+            """CREATE ROLE parent_owner; CREATE TABLE owned (id int) PARTITION BY LIST (id);
+               CREATE TABLE unowned PARTITION OF owned DEFAULT; INSERT INTO owned VALUES (1);
+               GRANT ALL ON SCHEMA public TO parent_owner;
+               ALTER TABLE owned OWNER TO parent_owner; SET ROLE parent_owner"""
+        )
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="owner of table unowned"):
+            connection.execute("ALTER TABLE owned ADD PRIMARY KEY (id)")
