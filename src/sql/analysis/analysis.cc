@@ -87,7 +87,9 @@ AnalyzedStatement analyze_statement(const Node& statement, StatementContext& con
                : analyze_copying_statement(statement, context, options);
   });
   if (options.bound_names != nullptr) {
-    analyzed.used_schema_oids.clear();
+    analyzed.used_schema_oids = options.bound_names->requires_schema_usage
+                                    ? analyzed.relation_schema_oids
+                                    : std::set<Oid>();
   }
   return analyzed;
 }

@@ -84,8 +84,10 @@ struct AnalyzedStatement {
   std::map<std::size_t, Type> parameter_domains;
   std::vector<Type> literal_input_types;
   bool has_session_literals = false;
-  // The schemas of the types and constants that it names. A role needs USAGE on them.
+  // The schemas of the relations, types and constants that it names. A role needs USAGE on them.
   std::set<Oid> used_schema_oids;
+  // Those of them that hold its relations.
+  std::set<Oid> relation_schema_oids;
   // Set for CALL, whose query selects the arguments.
   std::shared_ptr<const ProcedureCall> procedure;
 };

@@ -119,7 +119,7 @@ const Relation& QueryAnalyzer::resolve_relation(const PgQuery__RangeVar& range) 
     const BoundNameScope bound_name(context_, options_.bound_names, range.relname);
     const Relation& relation =
         context_.catalog->resolve_relation({range.schemaname, range.relname}, context_.search_path);
-    coercer_.record_used_schema(relation.schema_oid);
+    coercer_.record_relation_schema(relation.schema_oid);
     if (options_.name_record != nullptr && *range.schemaname == '\0') {
       options_.name_record->schema_oids[range.location] = relation.schema_oid;
     }

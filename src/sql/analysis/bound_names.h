@@ -27,6 +27,8 @@ struct BoundNames {
   bool has_aliased_columns = false;
   // Whether the names in a field that analysis discards, as in (ROW(a, f())).f1, are bound too.
   bool has_discarded_names = true;
+  // The executing role needs USAGE on the schemas of the relations.
+  bool requires_schema_usage = false;
   // See Routine.
   std::map<Oid, std::size_t> inherited_column_counts;
   // The routine returns rows of this relation, so the `*` of a statement's own result follows it.

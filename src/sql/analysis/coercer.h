@@ -24,6 +24,10 @@ class Coercer {
   void untype_output_placeholders();
   Type resolve_type(const PgQuery__TypeName& type_name);
   void record_used_schema(Oid schema_oid) { result_.used_schema_oids.insert(schema_oid); }
+  void record_relation_schema(Oid schema_oid) {
+    record_used_schema(schema_oid);
+    result_.relation_schema_oids.insert(schema_oid);
+  }
 
   // Returns null if there is no such cast.
   ResolvedPtr try_coerce(const ResolvedPtr& expression, Type type, CastContext cast_context);

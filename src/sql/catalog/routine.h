@@ -87,6 +87,9 @@ struct Routine {
   bool has_standard_body = false;
   // That body qualifies its names. Release 0.4.0 put the search_path of its creation in `settings`.
   bool has_qualified_body = false;
+  // False for such a body from below cluster version 6, whose creation checked no USAGE on the
+  // schemas of its relations. Each caller then needs that.
+  bool skips_schema_usage = false;
   StoredDefinition body_references;
   // Those of release 0.4.0 lack the columns that a body only counts. For each of its relations that
   // has gained a column under the rules of version 5, this has the number of earlier columns.
@@ -134,7 +137,8 @@ struct Routine {
             returns_set, body, has_standard_body, body_references, volatility, is_strict,
             is_security_definer, settings, is_leakproof, parallel_safety, cost, row_count, comment);
     serialize_tagged_fields(archive, tag_field<1>(has_qualified_body),
-                            tag_field<2>(inherited_column_counts), tag_field<180>(aggregate));
+                            tag_field<2>(inherited_column_counts), tag_field<180>(aggregate),
+                            tag_field<222>(skips_schema_usage));
   }
 };
 

@@ -18,6 +18,7 @@
 #include "sql/types/text.h"
 
 // CREATE and ALTER of functions and procedures.
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -296,6 +297,8 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
                   .name = std::string(name.name),
                   .is_procedure = statement.is_procedure != 0,
                   .has_standard_body = is_present(statement.sql_body)};
+  routine.skips_schema_usage = routine.has_standard_body &&
+                               ddl.context.transaction->get_cluster_version() >= ClusterVersion::v6;
   for (const Node* node : QUORATE_NODES(statement, parameters)) {
     add_parameter(ddl, routine, *node->function_parameter);
   }

@@ -57,7 +57,9 @@ AnalyzedBody analyze_body(const Routine& routine, StatementContext& context,
                           {.variables = prepared.variables.get(),
                            .bound_names = compiled.bound_names.get(),
                            .name_record = records_names ? &body.names : nullptr});
-    require_schema_usage(*context.catalog, context.role_oid, analyzed.used_schema_oids);
+    if (compiled.bound_names == nullptr) {
+      require_schema_usage(*context.catalog, context.role_oid, analyzed.used_schema_oids);
+    }
     body.statements.push_back(analyzed.query);
   }
   return body;
@@ -351,6 +353,7 @@ std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine, const
     }
   }
   names->result_relation_oid = routine.result_type.oid;
+  names->requires_schema_usage = !routine.skips_schema_usage;
   names->has_aliased_columns = names->has_discarded_names = routine.has_qualified_body;
   if (!routine.has_qualified_body) {
     names->search_path = list_own_search_path(routine);

@@ -281,8 +281,14 @@ def test_logical_message_is_not_logged(new, is_transactional):
     assert try_execute(new, statement).sqlstate == UPGRADE_REQUIRED
 
 
-def test_upgrade_does_not_enable_a_view_whose_owner_lost_schema_usage(tmp_path):
-    definition = "VIEW shown AS SELECT (SELECT 1 FROM private.secrets) AS value"
+def test_upgrade_does_not_enable_definitions_without_schema_usage(tmp_path):
+    definitions = {
+        "TABLE shown": "VIEW shown AS SELECT (SELECT 1 FROM private.secrets) AS value",
+        "SELECT read_secret()": "FUNCTION read_secret() RETURNS int STABLE"
+        " RETURN (SELECT 1 FROM private.secrets)",
+        "CALL delete_secrets()": "PROCEDURE delete_secrets()"
+        " BEGIN ATOMIC DELETE FROM private.secrets; END",
+    }
     with Cluster(tmp_path, node_count=1) as cluster:
         cluster.binary_directory = get_release_directory(EARLIER_RELEASE)
         node = cluster.initialize_cluster().nodes[0]
@@ -290,17 +296,22 @@ def test_upgrade_does_not_enable_a_view_whose_owner_lost_schema_usage(tmp_path):
             lambda: node.get_status()["cluster_version"] == EARLIER_RELEASE, "the version rises"
         )
         node.execute_sql(
-            f"""CREATE SCHEMA private; CREATE TABLE private.secrets (); CREATE ROLE author;
-                GRANT SELECT ON private.secrets TO author;
-                CREATE {definition}; ALTER VIEW shown OWNER TO author"""
+            """CREATE SCHEMA private; CREATE TABLE private.secrets (); CREATE ROLE author;
+               GRANT ALL ON private.secrets TO author; GRANT CREATE ON SCHEMA public TO author"""
         )
+        for definition in definitions.values():
+            node.execute_sql(f"SET LOCAL ROLE author; CREATE {definition}")
         node.stop_process()
         cluster.binary_directory = BINARY_DIRECTORY
         cluster.start_nodes()
         wait_until(
             lambda: node.get_status()["cluster_version"] > EARLIER_RELEASE, "the version rises"
         )
-        with node.open_connection() as connection:
-            assert try_execute(connection, "TABLE shown").sqlstate == "42501"
-            connection.execute(f"CREATE OR REPLACE {definition}")
-            assert try_execute(connection, "TABLE shown").sqlstate == SUCCESS
+        with node.open_connection() as author:
+            author.execute("SET ROLE author")
+            author.execute("SELECT pg_get_functiondef('read_secret'::regproc)")
+            for use, definition in definitions.items():
+                assert try_execute(author, use).sqlstate == "42501"
+                assert try_execute(author, f"CREATE OR REPLACE {definition}").sqlstate == "42501"
+                node.execute_sql(f"CREATE OR REPLACE {definition}")
+                assert try_execute(author, use).sqlstate == SUCCESS
