@@ -396,6 +396,17 @@ def select_faults(options, faults):
     return [each for each in faults.items() if re.search(options.faults, each[0])]
 
 
+def read_max_silence_timeout(cluster):
+    """Returns the longest silence timeout that any node has for the sequencer, in ms."""
+    sequencer = cluster.find_sequencer()
+    return max(
+        round(1000 * value)
+        for node in cluster.nodes
+        for name, value in node.get_metrics().items()
+        if name.startswith("quorate_link_silence_timeout_seconds") and sequencer.name in name
+    )
+
+
 def measure_failures(options):
     """One short run per fault, which strikes after 3 s and ends 4 s later."""
 
@@ -422,22 +433,33 @@ def measure_failures(options):
         cluster.start_nodes([node])
 
     with create_cluster(options) as cluster:
+        # A restart lengthens the silence timeout, so the faults without one come first.
         faults = {
+            "follower paused": lambda: pause_node(cluster.find_follower()),
+            "east cut": lambda: cut_site("east"),
+            "sequencer paused": lambda: pause_node(cluster.find_sequencer()),
+            "sequencer's site cut": lambda: cut_site(cluster.find_sequencer().site),
+            "sequencer killed": lambda: crash_nodes([cluster.find_sequencer()]),
+            "sequencer stopped": lambda: restart_node(cluster.find_sequencer()),
             "west killed": lambda: crash_nodes([cluster.get_node("west-1")]),
             "east killed": lambda: crash_nodes(cluster.nodes[:2]),
-            "follower paused": lambda: pause_node(cluster.find_follower()),
-            "sequencer killed": lambda: crash_nodes([cluster.find_sequencer()]),
-            "sequencer paused": lambda: pause_node(cluster.find_sequencer()),
-            "sequencer stopped": lambda: restart_node(cluster.find_sequencer()),
-            "sequencer's site cut": lambda: cut_site(cluster.find_sequencer().site),
             "all killed": lambda: crash_nodes(cluster.nodes),
         }
         for label, inject_fault in select_faults(options, faults):
+            if options.restart_nodes:
+                for node in cluster.nodes:
+                    node.kill_process()
+                cluster.start_nodes()
+                restart_time = time.monotonic()
             load = start_quorate_load(options, cluster, duration=min(options.duration, 18))
             time.sleep(3)
+            fields = {"sequencer": cluster.find_sequencer().name}
+            fields["silence_timeout_ms"] = read_max_silence_timeout(cluster)
+            if options.restart_nodes:
+                fields["uptime_seconds"] = round(time.monotonic() - restart_time)
             seconds = inject_fault()
-            report = collect_report(load)
-            record_result(options, label, report, synced_seconds=seconds and round(seconds, 2))
+            fields["synced_seconds"] = seconds and round(seconds, 2)
+            record_result(options, label, collect_report(load), **fields)
 
 
 def measure_upgrade(options):
@@ -546,6 +568,9 @@ def make_argument_parser(description):
     parser.add_argument("--sql-threads", type=int, default=max(len(PROCESSORS) // 5 // 2, 1))
     parser.add_argument("--filler-mib", type=int, default=2500, help="for snapshots")
     parser.add_argument("--faults", default="", help="a pattern that selects among the labels")
+    parser.add_argument(
+        "--restart-nodes", action="store_true", help="for failures; restart all before each run"
+    )
     parser.add_argument("--backlog", type=int, default=45_000_000)
     parser.add_argument(
         "--targets", nargs="+", default=["east,central", "east", "central", "west", "sequencer"]
