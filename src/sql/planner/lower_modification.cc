@@ -60,7 +60,8 @@ std::vector<ColumnIndex> list_assigned_columns(const ResolvedAction& action) {
 LoweredQuery QueryLowering::lower_modification(const Modification& modification) {
   is_writing_ = true;
   ModifyTarget target =
-      lower_target(*modification.target, modification.alias, modification.command);
+      lower_target(*modification.target, modification.alias, modification.command,
+                   modification.target->kind == RelationKind::view && reads_target(modification));
   target.excludes_partitions |= modification.excludes_partitions;
   target.is_read = target.node.table->has_row_security && reads_target(modification);
   ranges_[modification.old_range] = target.old_row;
@@ -196,14 +197,14 @@ ModifyAction QueryLowering::lower_action(const ResolvedAction& action, const Mod
 }
 
 QueryLowering::ModifyTarget QueryLowering::lower_target(const Relation& relation,
-                                                        std::string_view alias,
-                                                        CommandKind command) {
+                                                        std::string_view alias, CommandKind command,
+                                                        bool reads_view) {
   require_modifiable_relation(relation);
   const bool is_view = relation.kind == RelationKind::view;
   if (is_view && std::ranges::none_of(relation.triggers, [command](const Trigger& trigger) {
         return trigger.is_for_each_row && trigger.has_event(get_trigger_event(command));
       })) {
-    return lower_target_view(relation, command);
+    return lower_target_view(relation, command, reads_view);
   }
   ModifyTarget target{
       .node = {.command = command,
@@ -252,7 +253,7 @@ const RelationSource* QueryLowering::find_updatable_source(const ResolvedQuery& 
 }
 
 QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& view,
-                                                             CommandKind command) {
+                                                             CommandKind command, bool reads_view) {
   const Oid writer_oid = get_reading_role();
   const OpenView open_view(*this, view);
   const ResolvedQuery& query = open_view.get_query();
@@ -269,8 +270,8 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
   }
   const FromItem& item = query.from[0];
   const NestedLevel level(*this, query);
-  ModifyTarget target =
-      lower_target(context_.catalog->get_relation(source->oid), get_alias(item), command);
+  ModifyTarget target = lower_target(context_.catalog->get_relation(source->oid), get_alias(item),
+                                     command, reads_view);
   target.relations.push_back({&view, writer_oid});
   target.excludes_partitions |= source->excludes_partitions;
 
@@ -298,6 +299,7 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
   // The old row is last, because the view's condition reads it too.
   for (LoweredRange* row : {&target.new_row, &target.old_row}) {
     ranges_[item.range] = std::exchange(*row, {.relation = &view, .is_target = true});
+    ranges_[item.range].is_target = reads_view;
     for (const NamedValue& column : query.get_columns()) {
       row->columns.push_back(lower_expression(*column.value));
     }

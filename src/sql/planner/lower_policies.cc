@@ -128,6 +128,7 @@ bool QueryLowering::reads_target(const Modification& modification) const {
   for (const ResolvedAction& action : modification.actions) {
     visit_tree(action.condition);
     std::ranges::for_each(action.assignments, visit_tree, &ColumnAssignment::value);
+    std::ranges::for_each(action.assignments, visit_tree, &ColumnAssignment::position);
     std::ranges::for_each(action.sources, visit_tree);
   }
   return is_read;

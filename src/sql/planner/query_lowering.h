@@ -215,10 +215,12 @@ class QueryLowering final : public ExpressionLowering {
   PlanNodePtr lower_insert(const Modification& modification, ModifyTarget& target);
   PlanNodePtr lower_merge(const Modification& modification, ModifyTarget& target);
   ModifyAction lower_action(const ResolvedAction& action, const ModifyTarget& target);
-  ModifyTarget lower_target(const Relation& relation, std::string_view alias, CommandKind command);
+  // Without `reads_view`, the columns and the condition of a view need no SELECT privilege.
+  ModifyTarget lower_target(const Relation& relation, std::string_view alias, CommandKind command,
+                            bool reads_view);
   PlanNodePtr lower_target_scan(const ModifyTarget& target);
   PlanNodePtr lower_view_rows(const Relation& view, Slot first_slot);
-  ModifyTarget lower_target_view(const Relation& view, CommandKind command);
+  ModifyTarget lower_target_view(const Relation& view, CommandKind command, bool reads_view);
   void require_target_privilege(const ModifyTarget& target, Privilege privilege,
                                 std::vector<ColumnIndex> columns = {});
 

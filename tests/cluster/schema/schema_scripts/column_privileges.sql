@@ -268,3 +268,36 @@ RESET ROLE
 GRANT SELECT (secret) ON scans TO column_group
 ALTER TABLE scans OWNER TO column_group
 SELECT attname, attacl FROM pg_attribute WHERE attrelid = 'scans'::regclass AND attname = 'depot'
+-- A write through views needs SELECT below them only if the statement reads a column.
+CREATE TABLE notes (id int PRIMARY KEY, secret int, marks int[])
+INSERT INTO notes VALUES (1, 1)
+CREATE VIEW invoked WITH (security_invoker) AS SELECT * FROM notes WHERE secret > 0
+CREATE VIEW owned AS TABLE invoked
+ALTER VIEW owned OWNER TO column_clerk
+GRANT ALL ON invoked TO column_clerk
+GRANT INSERT (id), UPDATE (marks), DELETE ON notes TO column_clerk
+SET ROLE column_clerk
+INSERT INTO invoked VALUES (2)
+INSERT INTO owned VALUES (2) ON CONFLICT DO NOTHING
+INSERT INTO owned VALUES (2) ON CONFLICT (id) DO NOTHING
+INSERT INTO owned VALUES (2) ON CONFLICT ON CONSTRAINT notes_pkey DO NOTHING -- expect 42501
+INSERT INTO owned VALUES (3) RETURNING secret
+UPDATE owned SET marks = '{}' RETURNING 1
+UPDATE owned SET marks[1] = 1
+UPDATE owned SET marks[secret] = 1
+UPDATE owned SET marks[1] = secret
+UPDATE owned SET (marks) = (SELECT ARRAY[secret])
+UPDATE invoked SET marks = '{}' WHERE EXISTS (SELECT WHERE secret = 1)
+UPDATE invoked SET marks = '{}' RETURNING invoked
+DELETE FROM owned USING (SELECT 1 AS n) s WHERE n = secret
+DELETE FROM owned RETURNING *
+DELETE FROM owned
+RESET ROLE
+-- A subscript that reads the row makes the policies of SELECT apply.
+GRANT ALL ON notes TO column_clerk
+ALTER TABLE notes ENABLE ROW LEVEL SECURITY
+CREATE POLICY updated ON notes FOR UPDATE USING (true)
+SET ROLE column_clerk
+UPDATE notes SET marks[1] = 1
+UPDATE notes SET marks[id] = 1
+RESET ROLE
