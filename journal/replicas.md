@@ -86,7 +86,7 @@ Not measured: 100 replicas, the peak rate, delayed or lossy links, and the cost 
 
 - Replication slots on a read-only replica. A slot takes a cluster lock and commits its position.
 - Compressing once. A parent compresses for each child in another site.
-- Congestion control for long lossy links. The links use the host's TCP default.
+- Parity for long lossy links, as the voters have. The links only request BBR, which was already the default of the hosts that measured them.
 - Empty replicas that start together do not wait for their planned parent's snapshot, so up to 8 take one from each voter, across sites. `node add` adds one at a time.
 - A periodic `verify` starts its scan on all replicas at once.
 - Compressing submissions, and fairness between replicas while the sequencer refuses their batches.

@@ -180,6 +180,12 @@ asio::awaitable<void> TlsConnection::connect_socket(std::string address, HostRes
   throw_if_failed(error);
 }
 
+void TlsConnection::request_bbr() {
+  constexpr std::string_view name = "bbr";
+  setsockopt(stream_.next_layer().native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(),
+             name.size());
+}
+
 asio::awaitable<Identity> TlsConnection::run_handshake(
     asio::ssl::stream_base::handshake_type type) {
   boost::system::error_code error;

@@ -92,6 +92,9 @@ class TlsConnection {
   void set_address_family(boost::asio::ip::tcp protocol) { address_family_ = protocol.family(); }
   // Lets connect() accept a node of kind "replica" too.
   void accept_replica_as_server() { accepts_replica_ = true; }
+  // Selects BBR for what this end sends, unless the kernel lacks or refuses it. Call once
+  // connected.
+  void request_bbr();
 
  private:
   Awaitable<HostResolver::Addresses> resolve_host(std::string host, HostResolver* resolver);

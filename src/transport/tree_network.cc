@@ -199,6 +199,8 @@ class TlsTreeNetwork final : public TreeNetwork {
   }
 
   asio::awaitable<void> read_messages(std::shared_ptr<Link> link) {
+    // At 0.1% loss between sites, CUBIC carries a fraction of the log; see journal/lossy-links.md.
+    link->connection->request_bbr();
     const std::size_t max_byte_count =
         link->is_outbound ? max_message_byte_count : max_request_byte_count;
     try {
