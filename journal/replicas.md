@@ -80,7 +80,19 @@ One voter and three replicas in one site, of which the first feeds the others; t
 A local cluster with 21 replicas formed its tree, lost and regained its quorum, and formed the tree again. The simulator's scenario passed 1,200 seeds with 3,987 snapshots.
 Three things worked in one run by hand and have no test yet: row expiry under a linearizable read, a transaction of 120 MB, and an incremental snapshot from a replica.
 
-Not measured: 100 replicas, the peak rate, delayed or lossy links, and the cost to the voters' commit latency.
+[The manual](../docs/performance.md#replicas) has the runs with 100 replicas and at the peak. At 5,000 writes a second, half of a replica's 13 µs per write are its network and protocol threads, which work per update; at the peak,
+storage is most of its 4 to 5 µs. The voters' p99 rose in every undisturbed run, with commit gaps of up to 66 ms, although their processor time hardly did. The suspect is the shared disk, which all replicas sync and flush at the same moments.
+A run with the replicas on another device would decide that. The runs precede the changes below.
+
+## What independent testing found
+
+| Fault | Cause | Now |
+|---|---|---|
+| The parent's site was lost or cut off, and sessions lost advisory locks | An old proof meant `non_primary` despite a lease. The search waited for each voter of that site, and stayed with a voter that had no quorum | A node with a lease only lags. A silent parent excludes its site's voters, and a voter reports that it lacks a quorum |
+| A commit of 1.9 MB at 10 Mbit/s was sent through five gateways and got 08007 | Leases and updates waited behind one frame, and each timeout discarded it | Frames of 32 KiB, which control messages pass, and a parent's `sending` reply. Judging a lost quorum by the age of arriving proofs was tried first, and misfired on that link |
+| Locks stayed for ever after a brief `read_only = true`, or in a recovered cluster | Their releases were refused, and the lease went on | Becoming writable repeats the releases. A rejected node requests no lease, and one without a stream reports lag |
+| `pg_xact_status` on a restarted voter aborted a replica's transaction | It had no report of connections yet, and an outdated registry | A replica counts as connected until reports can have listed it, and calls read the registry from storage |
+| A voter stayed in the registry after `recover` | The row was copied | Seeding keeps only the replicas of the new file |
 
 ## Not built
 

@@ -9,6 +9,7 @@
 #include "common/random.h"
 #include "replication/expiry_clock.h"
 #include "replication/recovery/offline_recovery.h"
+#include "replication/tree/replica_registry.h"
 #include "server/cluster_client.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
@@ -50,14 +51,28 @@ const NodeConfiguration& get_voter(const Configuration& configuration, std::stri
   return node;
 }
 
+// The new cluster keeps only the replicas that its file lists as such. A former one may be a voter.
+std::string make_registry_mutation(const Configuration& configuration, const Storage& storage) {
+  std::string mutation;
+  if (auto registry = require_value(read_registry(*storage.get_snapshot())); !registry.empty()) {
+    const std::vector<NodeDescriptor> listed = configuration.get_replica_descriptors();
+    std::erase_if(registry, [&](const RegisteredReplica& replica) {
+      return std::ranges::count(listed, replica.descriptor.name, &NodeDescriptor::name) == 0;
+    });
+    append_mutation(mutation, {MutationKind::put, replica_registry_key, encode(registry)});
+  }
+  return mutation;
+}
+
 void start_new_cluster(const Configuration& configuration, const NodeConfiguration& node,
                        DataDirectory& data_directory, std::string_view mutations,
                        bool has_lost_rows) {
   Storage& storage = data_directory.get_storage();
   const StorageState state = storage.get_applied_state();
   const ClusterId cluster_id{generate_random_id()};
-  require_ok(seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(),
-                          storage, mutations, has_lost_rows));
+  require_ok(seed_cluster(
+      configuration.get_descriptors(), cluster_id, data_directory.get_log(), storage,
+      std::string(mutations) + make_registry_mutation(configuration, storage), has_lost_rows));
   require_ok(storage.flush());
   require_ok(storage.check_path());
   require_ok(data_directory.get_log().check_paths());

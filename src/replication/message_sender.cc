@@ -19,6 +19,8 @@ Channel select_channel(const Message& message) {
   } else if constexpr (is_any_of<Message, FetchNotice, GrantNotice, PositionRequest, PositionReply,
                                  FollowRequest, LeaseRequest, LeaseReply, ConnectedReplicas>) {
     return Channel::control;
+  } else if constexpr (std::is_same_v<Message, StreamUpdate>) {
+    return message.verdict == FollowVerdict::sending ? Channel::control : Channel::transfer;
   } else if constexpr (std::is_same_v<Message, DirectMessage>) {
     // A large one would delay the commits.
     constexpr std::size_t max_stream_payload_size = std::size_t{64} << 10U;

@@ -248,6 +248,8 @@ enum class FollowVerdict : std::uint8_t {
   unregistered,
   // The parent's history lacks the child's last entry, or cannot be shown to have it.
   diverged,
+  // Only shows that the parent is alive. It passes the updates that wait for a slow link.
+  sending,
 };
 
 // From a parent to its child: the reply to each FollowRequest, and whenever there are new entries.
@@ -270,11 +272,13 @@ struct StreamUpdate {
   std::uint32_t depth = 0;
   WallTime earliest_time;
   WallTime lifetime_start;
+  // It is a voter that has not heard from a quorum for the suspicion timeout.
+  bool lacks_quorum = false;
 
   void serialize(auto& archive) {
     archive(subscription_id, verdict, batches, last_sequence_number, quorum_time,
             stable_upper_bound, barrier_round, barrier_sequence_number, depth, earliest_time,
-            lifetime_start);
+            lifetime_start, lacks_quorum);
   }
 };
 
@@ -298,18 +302,19 @@ struct LeaseReply {
   // Of the request.
   BootId boot;
   Epoch epoch;
-  // Absent for a read-only replica. Otherwise a time on its clock, no later than the request, at
-  // which no later epoch had begun. See ReplicaLeases.
-  std::optional<Duration> lease_start;
+  // A time on the replica's clock, no later than the request, at which the sequencer had a quorum.
+  Duration quorum_time{0};
+  // False for a read-only replica. See ReplicaLeases.
+  bool grants_lease = false;
   ConnectedReplicas connected;
   ClusterLoad load;
 
   void serialize(auto& archive) {
     auto pressure = std::bit_cast<std::uint64_t>(load.pressure);
     std::string resource(load.limiting_resource);
-    archive(boot, epoch, lease_start, connected, pressure, load.limiting_node, resource,
-            load.new_data_capacity, load.log_capacity, load.fullest_node, load.has_small_commits,
-            load.view_id, load.round_trip_sum);
+    archive(boot, epoch, quorum_time, grants_lease, connected, pressure, load.limiting_node,
+            resource, load.new_data_capacity, load.log_capacity, load.fullest_node,
+            load.has_small_commits, load.view_id, load.round_trip_sum);
     load.pressure = std::bit_cast<double>(pressure);
     load.limiting_resource = find_resource_name(resource);
   }

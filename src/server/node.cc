@@ -257,7 +257,8 @@ void Node::start_services() {
       std::make_unique<TransactionManager>(*replica_, data_directory_.get_storage());
   const std::filesystem::path temporary_directory = data_directory_.reset_temporary_directory();
   transaction_manager_->set_write_memory_limit(resources_.get_write_memory(), temporary_directory);
-  peer_calls_ = std::make_unique<PeerCalls>(*replica_, make_node_id(node_.name));
+  peer_calls_ = std::make_unique<PeerCalls>(*replica_, data_directory_.get_storage(),
+                                            make_node_id(node_.name));
   sql::EngineOptions engine_options{
       .node_name = node_.name,
       .is_read_only = node_.is_read_only,

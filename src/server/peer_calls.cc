@@ -9,6 +9,7 @@
 #include "replication/tree/replica_registry.h"
 #include "runtime/one_shot_event.h"
 #include "sql/session/monitoring/peer_requests.h"
+#include "storage/storage.h"
 
 namespace quorate {
 namespace {
@@ -99,9 +100,9 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
                                   : peer != status.peers.end() && peer->is_reachable;
     add_callee(node.id, node.descriptor.name, is_reachable, is_member);
   }
-  const ReplicaRegistry no_replicas;
+  // The status's registry may be older than the caller's snapshot, as it is after a restart.
   for (const RegisteredReplica& replica :
-       status.tree.registry ? *status.tree.registry : no_replicas) {
+       read_registry(*storage_.get_snapshot()).value_or(ReplicaRegistry())) {
     const NodeId node = make_node_id(replica.descriptor.name);
     if (node == local_node_ || (node_index && replica.index != node_index)) {
       continue;

@@ -19,7 +19,8 @@ namespace quorate {
 // ServiceReports. Thread-safe.
 class PeerCalls {
  public:
-  PeerCalls(Replica& replica, NodeId local_node) : replica_(replica), local_node_(local_node) {}
+  PeerCalls(Replica& replica, const Storage& storage, NodeId local_node)
+      : replica_(replica), storage_(storage), local_node_(local_node) {}
 
   // See sql::EngineOptions::call_peers.
   std::vector<sql::PeerReply> call_peers(const std::string& request,
@@ -37,6 +38,7 @@ class PeerCalls {
   void record_reply(NodeId sender, std::uint64_t call_id, std::string payload);
 
   Replica& replica_;
+  const Storage& storage_;
   const NodeId local_node_;
   // A reply to an earlier process must match no call.
   std::atomic<std::uint64_t> next_call_id_ = generate_random_id();

@@ -180,7 +180,10 @@ asio::awaitable<void> TlsConnection::connect_socket(std::string address, HostRes
   throw_if_failed(error);
 }
 
-void TlsConnection::request_bbr() {
+void TlsConnection::tune_for_long_links() {
+  constexpr int max_unsent_byte_count = 64 << 10;
+  setsockopt(stream_.next_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+             &max_unsent_byte_count, sizeof(max_unsent_byte_count));
   constexpr std::string_view name = "bbr";
   setsockopt(stream_.next_layer().native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(),
              name.size());

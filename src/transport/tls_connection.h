@@ -92,9 +92,9 @@ class TlsConnection {
   void set_address_family(boost::asio::ip::tcp protocol) { address_family_ = protocol.family(); }
   // Lets connect() accept a node of kind "replica" too.
   void accept_replica_as_server() { accepts_replica_ = true; }
-  // Selects BBR for what this end sends, unless the kernel lacks or refuses it. Call once
-  // connected.
-  void request_bbr();
+  // Selects BBR unless the kernel refuses it, and keeps little unsent data in the kernel, where no
+  // later frame could pass it. Call once connected.
+  void tune_for_long_links();
 
  private:
   Awaitable<HostResolver::Addresses> resolve_host(std::string host, HostResolver* resolver);

@@ -29,6 +29,12 @@ constexpr Duration failure_log_interval = std::chrono::seconds(10);
 // From a replica. The largest is a batch that ends with a submission of the maximum size.
 constexpr std::size_t max_request_byte_count = std::size_t{32} << 20U;
 
+// A longer message takes several frames, so that control messages can pass it on a slow link.
+constexpr std::size_t max_part_byte_count = std::size_t{32} << 10U;
+
+// The last byte of each frame.
+enum class FrameKind : char { whole_message, part, last_part };
+
 struct Link {
   NodeId peer;
   bool is_outbound = false;
@@ -37,9 +43,30 @@ struct Link {
   std::deque<SharedBytes> control_messages;
   std::deque<SharedBytes> messages;
   std::size_t queued_byte_count = 0;
+  // Of the first of `messages`.
+  std::size_t written_byte_count = 0;
   // True during the handshake too.
   bool is_writing = false;
 };
+
+// Precondition: `link` has a message.
+std::string take_frame(Link& link) {
+  const bool is_control = !link.control_messages.empty();
+  std::deque<SharedBytes>& queue = is_control ? link.control_messages : link.messages;
+  const std::size_t offset = is_control ? 0 : link.written_byte_count;
+  std::string frame(queue.front().get_view().substr(offset, max_part_byte_count));
+  const bool is_last = offset + frame.size() == queue.front().size();
+  link.queued_byte_count -= frame.size();
+  if (!is_control) {
+    link.written_byte_count = is_last ? 0 : offset + frame.size();
+  }
+  if (is_last) {
+    queue.pop_front();
+  }
+  const FrameKind last_kind = offset == 0 ? FrameKind::whole_message : FrameKind::last_part;
+  frame.push_back(static_cast<char>(is_last ? last_kind : FrameKind::part));
+  return frame;
+}
 
 class TlsTreeNetwork final : public TreeNetwork {
  public:
@@ -160,7 +187,9 @@ class TlsTreeNetwork final : public TreeNetwork {
       return;
     }
     Link& link = *entry->second;
-    (channel == Channel::control ? link.control_messages : link.messages).push_back(message);
+    (channel == Channel::control && message.size() <= max_part_byte_count ? link.control_messages
+                                                                          : link.messages)
+        .push_back(message);
     link.queued_byte_count += message.size();
     if (!std::exchange(link.is_writing, true)) {
       spawn_task(*io_context_, write_messages(entry->second));
@@ -187,10 +216,8 @@ class TlsTreeNetwork final : public TreeNetwork {
   asio::awaitable<void> write_messages(std::shared_ptr<Link> link) {
     try {
       while (!link->control_messages.empty() || !link->messages.empty()) {
-        auto& queue = link->control_messages.empty() ? link->messages : link->control_messages;
-        co_await link->connection->write_frame(queue.front().get_view());
-        link->queued_byte_count -= queue.front().size();
-        queue.pop_front();
+        const std::string frame = take_frame(*link);
+        co_await link->connection->write_frame(frame);
       }
       link->is_writing = false;
     } catch (const ConnectionError& error) {
@@ -200,13 +227,25 @@ class TlsTreeNetwork final : public TreeNetwork {
 
   asio::awaitable<void> read_messages(std::shared_ptr<Link> link) {
     // At 0.1% loss between sites, CUBIC carries a fraction of the log; see journal/lossy-links.md.
-    link->connection->request_bbr();
+    link->connection->tune_for_long_links();
     const std::size_t max_byte_count =
         link->is_outbound ? max_message_byte_count : max_request_byte_count;
     try {
-      while (true) {
+      for (std::string parts;;) {
         link->connection->set_timeout(receive_timeout);
-        std::string frame = co_await link->connection->read_frame(max_byte_count);
+        std::string frame = co_await link->connection->read_frame(max_part_byte_count + 1);
+        if (frame.empty() || parts.size() + frame.size() > max_byte_count) {
+          throw DecodeError(fmt::format("a message is empty or exceeds {} bytes", max_byte_count));
+        }
+        const auto kind = static_cast<FrameKind>(frame.back());
+        frame.pop_back();
+        if (kind != FrameKind::whole_message) {
+          parts += frame;
+          if (kind == FrameKind::part) {
+            continue;
+          }
+          frame = std::exchange(parts, {});
+        }
         if (!deliveries_->is_full(Channel::stream)) {
           deliveries_->push_message(link->peer, Channel::stream,
                                     decompress_message(SharedBytes(std::move(frame))));

@@ -14,7 +14,7 @@ namespace quorate {
 // like a member of the view, until membership_timeout after its last message. A new sequencer
 // starts that time again for each replica that holds a lock.
 //
-// A replica gives up its locks lease_duration after LeaseReply::lease_start. So no sequencer ends
+// A replica gives up its locks lease_duration after LeaseReply::quorum_time. So no sequencer ends
 // an advisory lock, which outlasts the membership by 5 s, while its session still relies on it.
 class ReplicaLeases {
  public:

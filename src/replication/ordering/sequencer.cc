@@ -85,12 +85,11 @@ LeaseReply Sequencer::renew_lease(const RegisteredReplica& replica, BootId boot,
                                   const LeaseRequest& request) {
   const MonotonicTime current_time = parts_.thread.current_time;
   leases_.renew_lease(boot, replica, request.is_lagging, current_time);
-  LeaseReply reply{
-      .boot = boot, .epoch = get_epoch(), .connected = leases_.list_connected_replicas()};
-  if (!replica.is_read_only) {
-    reply.lease_start = request.send_time - (current_time - parts_.group.get_last_quorum_time());
-  }
-  return reply;
+  return {.boot = boot,
+          .epoch = get_epoch(),
+          .quorum_time = request.send_time - (current_time - parts_.group.get_last_quorum_time()),
+          .grants_lease = !replica.is_read_only,
+          .connected = leases_.list_connected_replicas()};
 }
 
 void Sequencer::inherit_replica_leases(const OpeningLocks& locks) {

@@ -85,9 +85,10 @@ bool GatewayLink::handle_reply(NodeId sender, const LeaseReply& reply) {
   }
   epoch_ = reply.epoch;
   unanswered_time_.reset();
-  if (reply.lease_start) {
+  quorum_time_ = std::max(quorum_time_, MonotonicTime(reply.quorum_time));
+  if (reply.grants_lease) {
     lease_end_ =
-        std::max(lease_end_, MonotonicTime(*reply.lease_start) + ReplicaLeases::lease_duration);
+        std::max(lease_end_, MonotonicTime(reply.quorum_time) + ReplicaLeases::lease_duration);
   }
   return true;
 }

@@ -33,6 +33,8 @@ class GatewayLink {
   // The epoch of the sequencer, unless its replies are overdue.
   [[nodiscard]] std::optional<Epoch> find_live_epoch() const;
   [[nodiscard]] std::string get_gateway_name() const;
+  // When a sequencer last had a quorum, as far as its replies show.
+  [[nodiscard]] MonotonicTime get_quorum_time() const { return quorum_time_; }
   // Until then, the sequencers keep this process's advisory locks. See ReplicaLeases.
   [[nodiscard]] MonotonicTime get_lease_end() const { return lease_end_; }
 
@@ -53,6 +55,7 @@ class GatewayLink {
   MonotonicTime request_time_;
   // Of the first request since the gateway's last reply.
   std::optional<MonotonicTime> unanswered_time_;
+  MonotonicTime quorum_time_;
   MonotonicTime lease_end_;
 };
 

@@ -70,6 +70,22 @@ void ParentSelector::record_failure(NodeId node) {
   failed_nodes_.push_back(node);
 }
 
+void ParentSelector::record_site_failure(const std::string& site) {
+  const auto local = std::ranges::find(nodes_.replicas, local_node_, &PeerAddress::id);
+  const auto is_alternative = [&](const PeerAddress& voter) {
+    return voter.site != site && std::ranges::count(failed_nodes_, voter.id) == 0;
+  };
+  if (local == nodes_.replicas.end() || local->site == site ||
+      std::ranges::none_of(nodes_.voters, is_alternative)) {
+    return;
+  }
+  for (const PeerAddress& voter : nodes_.voters) {
+    if (voter.site == site) {
+      record_failure(voter.id);
+    }
+  }
+}
+
 std::optional<PeerAddress> ParentSelector::choose_probe_target(NodeId parent) {
   while (true) {
     const PeerAddress* target = plan_parent(

@@ -24,6 +24,9 @@ class ParentSelector {
   // The time to wait before that call.
   [[nodiscard]] Duration get_retry_delay() const;
   void record_failure(NodeId node);
+  // Another site may be lost as a whole, and waiting for each of its voters would take too long.
+  // Does nothing for this node's site, or unless a voter remains.
+  void record_site_failure(const std::string& site);
   void record_acceptance() { short_search_count_ = 0; }
 
   // The parent that this node would have if its oldest failure were over, unless that is `parent`.

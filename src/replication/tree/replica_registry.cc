@@ -2,7 +2,17 @@
 
 #include <algorithm>
 
+#include "common/codec.h"
+#include "common/status_macros.h"
+#include "storage/storage.h"
+
 namespace quorate {
+
+absl::StatusOr<ReplicaRegistry> read_registry(const Snapshot& snapshot) {
+  std::string value;
+  QUORATE_DECLARE_OR_RETURN(row, snapshot.get(replica_registry_key, &value));
+  return row.is_present() ? decode<ReplicaRegistry>(value) : ReplicaRegistry();
+}
 
 const RegisteredReplica* find_replica(const ReplicaRegistry& registry, NodeId node) {
   const auto replica = std::ranges::find(registry, node, [](const RegisteredReplica& each) {

@@ -70,7 +70,10 @@ void StreamFollower::handle_update(BootId sender_boot, const StreamUpdate& updat
     return;
   }
   subscription.parent_boot = sender_boot;
-  if (update.verdict == FollowVerdict::ahead) {
+  if (update.verdict == FollowVerdict::sending && subscription.verdict) {
+    subscription.reply_time = parts_.thread.current_time;
+  }
+  if (update.verdict == FollowVerdict::ahead || update.verdict == FollowVerdict::sending) {
     return;
   }
   if (update.verdict != FollowVerdict::accepted &&
@@ -92,6 +95,13 @@ void StreamFollower::handle_update(BootId sender_boot, const StreamUpdate& updat
                  parts_.log.get_log().get_last_position());
   }
   if (update.verdict == FollowVerdict::needs_snapshot) {
+    return;
+  }
+  // During an election no voter has a quorum, and another parent would be no better.
+  if (update.lacks_quorum && parts_.gateway.get_quorum_time() - MonotonicTime(update.quorum_time) >
+                                 parts_.options.group.suspicion_timeout / 2) {
+    selector_.record_site_failure(subscription.parent.site);
+    abandon_parent("it has lost the quorum");
     return;
   }
   status_.depth = update.depth + 1;
@@ -208,8 +218,10 @@ void StreamFollower::send_due_requests(bool awaits_outcomes) {
     const Duration timeout = !subscription_->verdict ? first_reply_timeout
                              : is_synced             ? parts_.options.group.suspicion_timeout
                                                      : catch_up_timeout;
-    if (network_.is_peer_silent(subscription_->parent.id) ||
-        current_time - subscription_->reply_time > timeout) {
+    if (network_.is_peer_silent(subscription_->parent.id)) {
+      abandon_parent("its link has failed");
+    } else if (current_time - subscription_->reply_time > timeout) {
+      selector_.record_site_failure(subscription_->parent.site);
       abandon_parent("it does not answer");
     }
   }

@@ -8,6 +8,7 @@
 #include "replication/transfer/snapshot_receiver.h"
 #include "replication/tree/barrier_rounds.h"
 #include "replication/tree/follower_log.h"
+#include "replication/tree/gateway_link.h"
 #include "replication/tree/outbound_links.h"
 #include "replication/tree/parent_selector.h"
 #include "replication/tree/tree_context.h"
@@ -29,6 +30,7 @@ class StreamFollower {
     TransferProgress& progress;
     BarrierRounds& barriers;
     OutboundLinks& links;
+    const GatewayLink& gateway;
   };
 
   StreamFollower(const Dependencies& dependencies, absl::AnyInvocable<void()> request_data_discard)

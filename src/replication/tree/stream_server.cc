@@ -124,6 +124,9 @@ void StreamServer::handle_request(NodeId node, BootId boot, const FollowRequest&
        child.sent_ranges.pop_front()) {
     child.outstanding_byte_count -= child.sent_ranges.front().byte_count;
   }
+  if (child.outstanding_byte_count > 0) {
+    sender_.send_message(node, StreamUpdate{request.subscription_id, FollowVerdict::sending});
+  }
   if (request.barrier_round > std::max(child.started_round, child.completed_round)) {
     start_barrier(node, child);
   }
@@ -287,7 +290,9 @@ void StreamServer::send_update(NodeId node, Child& child, SharedBytes batches) {
                       .barrier_sequence_number = child.barrier_sequence_number,
                       .depth = depth_,
                       .earliest_time = parts_.replica.estimate_earliest_time(),
-                      .lifetime_start = parts_.replica.estimate_lifetime_start()};
+                      .lifetime_start = parts_.replica.estimate_lifetime_start(),
+                      .lacks_quorum = depth_ == 0 && parts_.thread.current_time - quorum_time >
+                                                         parts_.options.group.suspicion_timeout};
   // All updates of one child take the same path, which keeps them in order.
   if (checkpoints_.should_compress_for(node)) {
     checkpoints_.send_reply(node, Channel::transfer, /*should_compress=*/true, std::move(update),

@@ -1,5 +1,7 @@
 #include "replication/tree/tree_context.h"
 
+#include <numeric>
+
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
@@ -23,7 +25,7 @@ TreeContext::TreeContext(const Dependencies& dependencies) : parts_(dependencies
   }
 }
 
-std::optional<TreeContext::StoredRegistry> TreeContext::read_registry(
+std::optional<TreeContext::StoredRegistry> TreeContext::read_changed_registry(
     const Storage& storage, std::optional<SequenceNumber> known_version) try {
   std::string value;
   const absl::StatusOr<RowVersion> row = storage.get_snapshot()->get(replica_registry_key, &value);
@@ -46,7 +48,7 @@ void TreeContext::read_registry_if_due() {
   parts_.thread.run_async(
       parts_.background_executor,
       [&storage = parts_.storage, version = registry_version_] {
-        return read_registry(storage, version);
+        return read_changed_registry(storage, version);
       },
       [this](std::optional<StoredRegistry> stored) {
         next_read_time_ = parts_.thread.current_time + registry_read_interval;
@@ -68,15 +70,30 @@ const RegisteredReplica* TreeContext::find_registered_replica(NodeId node) const
 }
 
 void TreeContext::record_connected_replicas(const ConnectedReplicas& connected) {
+  if (!last_report_time_ || parts_.thread.current_time - *last_report_time_ > connection_timeout) {
+    first_report_time_ = parts_.thread.current_time;
+  }
+  last_report_time_ = parts_.thread.current_time;
   for (const std::uint8_t index : connected.indexes) {
     connection_times_[index] = parts_.thread.current_time;
   }
 }
 
 std::vector<std::uint8_t> TreeContext::list_connected_indexes() const {
+  const auto is_recent = [this](MonotonicTime time) {
+    return parts_.thread.current_time - time <= connection_timeout;
+  };
+  // Until the reports can have listed a replica, it counts as connected.
+  const bool is_informed =
+      last_report_time_ && is_recent(*last_report_time_) && !is_recent(first_report_time_);
   std::vector<std::uint8_t> indexes;
+  if (!is_informed) {
+    indexes.resize(max_replica_count);
+    std::iota(indexes.begin(), indexes.end(), first_replica_index);
+    return indexes;
+  }
   for (const auto& [index, time] : connection_times_) {
-    if (parts_.thread.current_time - time <= connection_timeout) {
+    if (is_recent(time)) {
       indexes.push_back(index);
     }
   }

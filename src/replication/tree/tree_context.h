@@ -63,7 +63,7 @@ class TreeContext final : public TransferContext {
   };
 
   // Blocks for the disk. Nullopt if the registry has known_version or cannot be read.
-  [[nodiscard]] static std::optional<StoredRegistry> read_registry(
+  [[nodiscard]] static std::optional<StoredRegistry> read_changed_registry(
       const Storage& storage, std::optional<SequenceNumber> known_version);
 
   Dependencies parts_;
@@ -76,6 +76,9 @@ class TreeContext final : public TransferContext {
   std::map<NodeId, TransferPeer> children_;
   // By index: when a sequencer last listed the replica.
   std::map<std::uint8_t, MonotonicTime> connection_times_;
+  // Of the first and the last of the reports that have followed each other without a gap.
+  MonotonicTime first_report_time_;
+  std::optional<MonotonicTime> last_report_time_;
 };
 
 }  // namespace quorate

@@ -275,9 +275,12 @@ class TreeReplica final : public Replica {
   }
 
   void send_to_sequencer(bool is_submitting) {
-    if (context_.find_registered_replica(log_.get_identity().node) != nullptr) {
-      gateway_.send_due_requests(is_submitting ? submitting_lease_interval : idle_lease_interval,
-                                 /*is_lagging=*/applier_.get_lag() > options_.max_lag);
+    // A node that the voters refuse cannot release its locks, so it lets its lease end.
+    if (context_.find_registered_replica(log_.get_identity().node) != nullptr &&
+        !follower_.is_rejected()) {
+      gateway_.send_due_requests(
+          is_submitting ? submitting_lease_interval : idle_lease_interval,
+          /*is_lagging=*/thread_.current_time - find_up_to_date_time() > options_.max_lag);
     }
     const std::optional<Epoch> live_epoch = gateway_.find_live_epoch();
     while (auto batch = origin_.take_batch(live_epoch, thread_.current_time)) {
@@ -364,7 +367,10 @@ class TreeReplica final : public Replica {
     if (follower_.is_receiving_snapshot() && log_.has_live_sequencer()) {
       return NodeState::catching_up;
     }
-    if (current_time - log_.get_last_quorum_time() > options_.max_lag || follower_.is_rejected()) {
+    // With a lease, a node that lacks only the stream lags, and keeps its advisory locks.
+    const bool has_lease = is_writable() && current_time <= gateway_.get_lease_end();
+    if ((current_time - log_.get_last_quorum_time() > options_.max_lag && !has_lease) ||
+        follower_.is_rejected()) {
       return log_.get_log().get_latest_view().nodes.empty() && !follower_.has_parent()
                  ? NodeState::uninitialized
                  : NodeState::non_primary;
@@ -372,11 +378,10 @@ class TreeReplica final : public Replica {
     // A node becomes synced at half of the lag at which it leaves, so that it does not oscillate.
     const bool is_fresh = current_time - find_up_to_date_time() <=
                           options_.max_lag / (state_ == NodeState::synced ? 1 : 2);
-    const bool is_synced = is_fresh && has_passed_start_barrier_ && !is_draining_ &&
-                           (!is_writable() || current_time <= gateway_.get_lease_end()) &&
-                           context_.find_registered_replica(log_.get_identity().node) != nullptr &&
-                           !follower_.is_receiving_snapshot() &&
-                           !applier_.get_replacement().get_checkpoint_floor();
+    const bool is_synced =
+        is_fresh && has_passed_start_barrier_ && !is_draining_ && (!is_writable() || has_lease) &&
+        context_.find_registered_replica(log_.get_identity().node) != nullptr &&
+        !follower_.is_receiving_snapshot() && !applier_.get_replacement().get_checkpoint_floor();
     return is_synced ? NodeState::synced : NodeState::catching_up;
   }
 
@@ -392,6 +397,9 @@ class TreeReplica final : public Replica {
     if (registered->is_read_only && has_served_clients_) {
       set_state(NodeState::non_primary);
       origin_.abandon_submissions(OutcomeKind::not_primary);
+    } else if (state_ == NodeState::synced) {
+      // It releases those locks when it is next synced, in case the sequencer still has them.
+      set_state(NodeState::catching_up);
     }
   }
 
@@ -408,7 +416,8 @@ class TreeReplica final : public Replica {
     log_.set_service_status({.applied_sequence_number = applier_.get_sequence_number(),
                              .is_synced = state == NodeState::synced,
                              .load = load_});
-    if (follower_.is_rejected()) {
+    if (follower_.is_rejected() || follower_.is_receiving_snapshot() ||
+        applier_.get_replacement().get_checkpoint_floor()) {
       has_served_prefix_ = false;
     }
     set_state(state);
@@ -430,8 +439,8 @@ class TreeReplica final : public Replica {
     if (state == previous_state) {
       return;
     }
-    has_served_prefix_ =
-        state == NodeState::synced || (has_served_prefix_ && state == NodeState::non_primary);
+    // A node that is cut off lags until its lease ends.
+    has_served_prefix_ = has_served_prefix_ || state == NodeState::synced;
     has_served_clients_ |= state == NodeState::synced;
     // Writes that wait for admission must go on to be refused.
     if (previous_state == NodeState::synced && hooks_.handle_cluster_load) {
@@ -523,7 +532,7 @@ class TreeReplica final : public Replica {
   OutboundLinks links_{*environment_.tree_network};
   GatewayLink gateway_{{thread_, log_, *environment_.tree_network, links_}};
   StreamFollower follower_{{options_, thread_, environment_, log_, context_, applier_,
-                            transfer_progress_, barriers_, links_},
+                            transfer_progress_, barriers_, links_, gateway_},
                            std::move(hooks_.request_data_discard)};
   StreamServer server_{{options_, thread_, log_, context_, environment_, cache_, applier_,
                         transfer_budget_, leases_, counters_, *this}};

@@ -62,7 +62,8 @@ void Voter::handle_routed_message(std::optional<RoutedMessage> message) {
 
 // A replica exists only from cluster version 6 on, so every peer can decode this.
 void Voter::announce_connected_replicas() {
-  if (!sequencer_) {
+  if (const auto& registry = tree_context_.get_registry();
+      !sequencer_ || !registry || registry->empty()) {
     return;
   }
   const ReplicaLeases& leases = sequencer_->get_leases();
@@ -71,12 +72,10 @@ void Voter::announce_connected_replicas() {
     return;
   }
   next_announcement_time_ = thread_.current_time + announcement_interval;
-  if (const ConnectedReplicas connected = leases.list_connected_replicas();
-      !connected.indexes.empty()) {
-    tree_context_.record_connected_replicas(connected);
-    for (const auto& [node, peer] : group_.get_peers()) {
-      router_.value().send_message(node, connected);
-    }
+  const ConnectedReplicas connected = leases.list_connected_replicas();
+  tree_context_.record_connected_replicas(connected);
+  for (const auto& [node, peer] : group_.get_peers()) {
+    router_.value().send_message(node, connected);
   }
 }
 

@@ -1,5 +1,6 @@
 """Writes, locks and change feeds through replicas, and what read_only = true takes away."""
 
+import os
 import shutil
 import signal
 from collections.abc import Callable, Iterator
@@ -258,3 +259,85 @@ def test_catalog_makes_running_replica_read_only(create_cluster: ClusterFactory)
     set_read_only(False)
     writer.execute_sql("UPDATE counter SET value = value + 2")
     assert cluster.nodes[0].execute_sql("SELECT value FROM counter") == [(2,)]
+
+
+def test_brief_read_only_period_leaves_no_lock(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    writer = start_with_writers(cluster)
+    with writer.open_connection() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        for is_read_only in (True, False):
+            writer.settings["read_only"] = is_read_only
+            cluster.write_configuration()
+            cluster.run_command("node", "update", "--node", writer.name)
+            wait_until(
+                lambda expected=is_read_only: writer.get_status()["is_read_only"] == expected,
+                "it has changed",
+            )
+    wait_until(lambda: can_take_lock(cluster.nodes[0], 1), "the lock is free")
+
+
+def test_restarted_voter_spares_open_transaction(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=3)
+    with start_with_writers(cluster).open_connection() as connection:
+        connection.execute("BEGIN")
+        arguments = connection.execute("SELECT txid_current()").fetchone()
+        for _ in range(3):
+            voter = cluster.find_follower()
+            voter.kill_process()
+            cluster.start_nodes([voter])
+            assert voter.execute_sql("SELECT txid_status(%s)", arguments) == [("in progress",)]
+        connection.execute("COMMIT")
+
+
+def test_recovery_ends_locks_and_unlisted_replicas(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    writer, voter = start_with_writers(cluster), cluster.nodes[0]
+    with writer.open_connection() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        voter.kill_process()
+        writer.wait_for_state("non_primary")
+    cluster.replicas.pop().stop_process()
+    cluster.write_configuration()
+    cluster.run_command("recover", "--node", voter.name, "--confirm", "test")
+    cluster.start_nodes([voter])
+    wait_until(lambda: can_take_lock(voter, 1), "the lock is free")
+    assert [node["name"] for node in voter.get_status()["replicas"]] == ["hub-1", "hub-2"]
+
+
+def test_lock_outlasts_the_site_of_the_parent(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=5)
+    writer = cluster.define_replica("hub", is_read_only=False)
+    cluster.write_configuration()
+    cluster.initialize_cluster()
+    cluster.run_command("sequencer", "move", "--node", "west-1")
+    wait_until(lambda: writer.get_status()["tree"]["parent"] == "central-1", "it has that parent")
+    with writer.open_connection() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        for name in ("central-1", "central-2"):
+            cluster.get_node(name).send_signal(signal.SIGSTOP)
+        wait_until(lambda: writer.get_status()["tree"]["parent"] == "east-1", "it has moved")
+        writer.wait_for_state("synced")
+        assert holder.execute("SELECT pg_advisory_unlock(1)").fetchone() == (True,)
+    for name in ("central-1", "central-2"):
+        cluster.get_node(name).kill_process()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the network emulator needs root")
+def test_large_commit_crosses_a_slow_link(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=2, is_emulated=True)
+    writer = cluster.define_replica("west", is_read_only=False)
+    cluster.write_configuration()
+    cluster.initialize_cluster()
+    with writer.open_connection() as holder, writer.open_connection() as connection:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        connection.execute("CREATE TABLE images (id int PRIMARY KEY, body bytea)")
+        cluster.run_emulator("set", "--site", "west", "--rate-mbit", 10)
+        for first_id in (0, 1000):
+            connection.execute(
+                "INSERT INTO images SELECT id + %s, (SELECT string_agg(sha256((id * 100 + part)"
+                "::text::bytea), '') FROM generate_series(1, 50) part)"
+                " FROM generate_series(1, 900) id",
+                (first_id,),
+            )
+        assert holder.execute("SELECT pg_advisory_unlock(1)").fetchone() == (True,)
