@@ -106,6 +106,9 @@ So a node whose load exceeds the mean by a quarter first *rebalances*: it closes
 | A lasting limit on the sessions | Not built. It refuses logins while the health checks pass, which stops PgBouncer. Or it fails them indefinitely, and a balancer with only this site's two nodes then has no server |
 | Going straight to the mean | Not built. A reroute from another site pays four round trips, and 15% of the clients would be there. Their reroutes alone are 0.75% of the writes |
 
+West, which has no neighbor, stayed degraded for long periods after stalls of its disk, and its clients had a p99 of about 180 ms in other sites. One possible cause, found by reading: its recovery demanded a timer as punctual as the others',
+although that rule only degrades a node beside a better one of its site. It now holds back only such a node.
+
 ## Slow disks and links
 
 Neither raised the wait for a thread. Two more waits now count:

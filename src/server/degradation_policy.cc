@@ -140,11 +140,11 @@ bool is_healthy(const DegradationState& state, const ClusterSample& sample) {
          (state.slow_disk_wait < min_slow_wait ||
           !is_worse(&ServiceSample::sync_duration, min_slow_wait)) &&
          compute_link_wait(state, sample) < min_slow_wait / 2 &&
-         !has_majority(
-             sample,
-             [&sample](const ServiceSample& peer) {
-               return is_starved_beside(sample.local, peer);
-             });
+         (sample.serving_site_peers.empty() || !has_majority(
+                                                   sample,
+                                                   [&sample](const ServiceSample& peer) {
+                                                     return is_starved_beside(sample.local, peer);
+                                                   }));
 }
 
 // Returns whether the condition has held often enough.

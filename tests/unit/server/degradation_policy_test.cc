@@ -93,6 +93,13 @@ TEST_F(DegradationPolicyTest, StarvedHostDegradesOnlyBesideABetterHostOfItsSite)
   EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
 }
 
+TEST_F(DegradationPolicyTest, StarvedHostWithoutANeighborRecovers) {
+  ASSERT_EQ(run_intervals(4), degraded);
+  sample_.local = idle_sample;
+  sample_.local.timer_delay = 4ms;
+  EXPECT_EQ(count_intervals_in_phase(), DegradationState::min_recovery_interval_count);
+}
+
 TEST_F(DegradationPolicyTest, SlowDiskDegradesOnlyUnderALoadThatPeersHaveToo) {
   sample_.local = healthy_sample;
   sample_.local.disk_read_wait = 25ms;
