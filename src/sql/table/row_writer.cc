@@ -453,7 +453,13 @@ void RowWriter::put_row(std::span<const Value> row, WallTime expiry, ExternalVal
 }
 
 void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
-  if (!plan_->mirror->put_row(row, expiry, *context_)) {
+  bool is_unique = false;
+  try {
+    is_unique = plan_->mirror->put_row(row, expiry, *context_);
+  } catch (const SqlError& error) {
+    rethrow_conversion_error(*context_, *plan_->table, error);
+  }
+  if (!is_unique) {
     const Relation& table = *plan_->table;
     throw_duplicate_key(table, *table.find_index(table.find_primary_key()->index_oid), row,
                         *context_);

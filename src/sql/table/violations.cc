@@ -10,13 +10,20 @@
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
+namespace {
+
+bool can_client_read(const StatementContext& context, const Relation& table) {
+  return can_read_relation(
+      *context.catalog, context.calling_role_oid != 0 ? context.calling_role_oid : context.role_oid,
+      table);
+}
+
+}  // namespace
 
 void throw_violation(StatementContext& context, const Relation& table, Violation violation) {
   SqlError error(violation.sqlstate, std::move(violation.message));
   const Relation& shown_table = violation.shown_table != nullptr ? *violation.shown_table : table;
-  const Oid client_role_oid =
-      context.calling_role_oid != 0 ? context.calling_role_oid : context.role_oid;
-  if (can_read_relation(*context.catalog, client_role_oid, shown_table)) {
+  if (can_client_read(context, shown_table)) {
     error.detail = std::move(violation.detail);
   }
   error.schema_name = context.catalog->get_schema(table.schema_oid).name;
@@ -24,6 +31,18 @@ void throw_violation(StatementContext& context, const Relation& table, Violation
   error.column_name = violation.column_name;
   error.constraint_name = violation.constraint_name;
   throw std::move(error);
+}
+
+void rethrow_conversion_error(StatementContext& context, const Relation& table,
+                              const SqlError& error) {
+  // Data exceptions, and the unknown names in casts such as that to regclass.
+  const std::string error_class(format_sqlstate(error.sqlstate).substr(0, 2));
+  if ((error_class == "22" || error_class == "42" || error_class == "3F") &&
+      !can_client_read(context, table)) {
+    throw_sql_error(error.sqlstate, "a row of \"{}\" is not valid for its pending schema change",
+                    table.name);
+  }
+  throw;
 }
 
 void require_existing_values(StatementContext& context, const Relation& table,

@@ -25,6 +25,11 @@ struct Violation {
 [[noreturn]] void throw_violation(StatementContext& context, const Relation& table,
                                   Violation violation);
 
+// Call while handling `error`, from the conversion of a row for a pending rewrite. Rethrows it, but
+// without a message that may quote a stored value unless can_read_relation().
+[[noreturn]] void rethrow_conversion_error(StatementContext& context, const Relation& table,
+                                           const SqlError& error);
+
 // Both report the violations of a row that a schema change finds. The first requires that
 // `columns` are not NULL.
 void require_existing_values(StatementContext& context, const Relation& table,

@@ -1,9 +1,11 @@
 """What schema_scripts/column_privileges.sql cannot compare: COPY, dumps, restarts and details."""
 
+import concurrent.futures
 import subprocess
 
 import psycopg
 import pytest
+from cluster import wait_until
 from psycopg.errors import InsufficientPrivilege
 
 
@@ -37,6 +39,41 @@ def test_errors_and_statistics_omit_other_columns(shared_cluster):
         assert "4242" not in str(error.value)
         query = "SELECT FROM pg_stats WHERE tablename = 'hidden' AND attname = 'salary'"
         assert connection.execute(query).rowcount == 0
+
+
+def test_pending_type_change_does_not_quote_a_hidden_value(shared_cluster):
+    node = shared_cluster.find_follower()
+    node.execute_sql(
+        """CREATE TABLE cards (id int PRIMARY KEY, uses int, number text); CREATE ROLE teller;
+           INSERT INTO cards SELECT id, 0, id FROM generate_series(1, 100000) id;
+           UPDATE cards SET number = 'secret' WHERE id = 100000;
+           GRANT SELECT (id), UPDATE (uses) ON cards TO teller"""
+    )
+    # Its scan does not reach the last row within the test.
+    change = """ALTER TABLE cards ALTER number TYPE int
+                USING number::int + 0 * length(md5(repeat('x', 5000000 + id)))"""
+
+    def find_error():
+        try:
+            teller.execute("UPDATE cards SET uses = 1 WHERE id = 100000")
+        except psycopg.errors.InvalidTextRepresentation as error:
+            return str(error)
+        return None
+
+    with (
+        node.open_connection() as owner,
+        node.open_connection() as teller,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        teller.execute("SET ROLE teller")
+        executor.submit(owner.execute, change)
+        try:
+            wait_until(find_error, "the change is pending")
+            assert "secret" not in find_error()
+            teller.execute("RESET ROLE")
+            assert "secret" in find_error()
+        finally:
+            owner.cancel()
 
 
 @pytest.mark.parametrize("compilation", ["force", "off"])
