@@ -53,12 +53,17 @@ WallTime ExpiryClock::compute_limit(const GroupMember& group) {
 
 void ExpiryLagMonitor::record_lag(const StorageState& applied, const GroupMember& group,
                                   WallTime cluster_time, MonotonicTime current_time) {
-  if (std::exchange(clock_, applied.get_expiry_clock()) != applied.get_expiry_clock()) {
-    clock_offset_ = clock_.time_since_epoch() - current_time.time_since_epoch();
-  }
   // The time since the last entry is no lag, because the next entry makes up for it.
   const Duration previous_lag =
       std::exchange(lag_, std::min(cluster_time, applied.timestamp) - applied.get_expiry_clock());
+  if (const WallTime previous_clock = std::exchange(clock_, applied.get_expiry_clock());
+      previous_clock != clock_) {
+    const Duration offset = clock_.time_since_epoch() - current_time.time_since_epoch();
+    // Clocks that are far behind cannot advance it, so this entry was ordered before they went
+    // back.
+    const bool is_applied_late = previous_clock != WallTime() && lag_ < -ExpiryLimit::max_headroom;
+    clock_offset_ = is_applied_late ? std::max(clock_offset_, offset) : offset;
+  }
   if (lag_ < Duration::zero()) {
     // This process may have started, or caught up, long after the expiry clock stopped.
     for (const auto& [node, peer] : group.get_peers()) {

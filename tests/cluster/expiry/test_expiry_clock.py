@@ -269,6 +269,31 @@ def test_row_that_is_written_while_clocks_are_behind_keeps_its_ttl(
     if sum(map(len, restarted_groups)) == len(cluster.nodes):
         # Until the new processes have limits, the expiry clock may gain RESTART_GAIN_S.
         time.sleep(8)
+    assert_new_row_keeps_its_ttl(cluster, node, offset_path)
+
+
+def test_row_keeps_its_ttl_after_a_majority_reboots_with_clocks_behind(create_cluster):
+    """The sequencer applies the entry that it ordered before the outage only afterwards."""
+    cluster = create_cluster(node_count=3)
+    offset_path = connect_time_server(cluster, cluster.nodes)
+    cluster.initialize_cluster().nodes[0].execute_sql(
+        "CREATE TABLE leases (id int) WITH (ttl = '1 hour'); CREATE TABLE scans (id int)"
+    )
+    sequencer = cluster.find_sequencer()
+    followers = [node for node in cluster.nodes if node is not sequencer]
+    with sequencer.open_connection() as connection:
+        for node in followers:
+            node.kill_process()
+        try_execute(connection, "INSERT INTO scans VALUES (1)")
+    time.sleep(8)
+    set_clock_offset(offset_path, -3600)
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    time.sleep(2)
+    assert_new_row_keeps_its_ttl(cluster, followers[0], offset_path)
+
+
+def assert_new_row_keeps_its_ttl(cluster, node, offset_path):
     insert_time = datetime.now(UTC)
     node.execute_sql("INSERT INTO leases VALUES (1)")
     set_clock_offset(offset_path, 2 * DAY_S)
