@@ -47,11 +47,23 @@ On a saturated host the fragments travel at the minimum window of bulk work, abo
 In that commit, three closed loops of 20,000 scans committed 74,700 scans a second, where none had committed before. But the live writes' median was 149 ms and their p99 586. Each upload
 queued for the lock behind another, and then replayed that one's rows while it held the lock. Three changes followed:
 
-- A round that finds over 1,024 rows behind its lock releases it first. After three such locks it keeps the next, so that it cannot starve.
+- A round that finds a staged commit and over 1,024 rows behind its lock releases it first. After three such locks it keeps the next, so that it cannot starve.
 - A batch that is not staged locks exactly its rows, as its retry did before.
 - A retry whose lock has exceeded its budget continues with rounds, instead of failing at once.
 
-A staged upload still locks the rows between its keys, because the sequencer certifies those.
+A staged upload still locks the rows between its keys, because the sequencer certifies those. These uploads were not measured again on an idle machine. On a loaded one, the live p99 was 307 ms before and after.
+
+**A wrong guess.** The first version of the release did not ask for a staged commit. But 25,000 small writes a second can change 1,024 rows while one lock is granted. The update of a million rows then gave
+a p99 of 160 and 87 ms, and waits of 545 and 446 ms, which fits four locks in a row. The locks were not counted, and the correction has not been timed.
+
+## Planted bugs
+
+| Rule removed from `RowRounds` | `test_mixed_history.py` fails | A targeted test fails |
+|---|---|---|
+| An entry that joins the range becomes a row | Yes | Yes |
+| A row's log records are withdrawn | Yes | No |
+| A replay's new keys are compared with the retained rows | No | Yes |
+| A change within another range is a conflict | No | Yes |
 
 ## Memory
 

@@ -22,7 +22,7 @@ constexpr int max_round_count = 32;
 constexpr int max_round_lock_count = 6;
 // The later ones are kept, so that other batches cannot starve this one.
 constexpr int max_released_lock_count = 3;
-// More changes behind a lock are those of another bulk commit, and take longer than a new lock.
+// More changes of another staged commit take longer to replay than a new lock does to arrive.
 constexpr std::size_t max_locked_round_row_count = 1024;
 // A round of so few rows takes less time than the grant of a lock.
 constexpr std::size_t max_short_round_row_count = 256;

@@ -76,14 +76,16 @@ Outcome RowRounds::run_round(std::size_t forced_row_step, std::size_t max_locked
     if (latest->get_sequence_number() < snapshot_->get_sequence_number()) {
       throw NotSyncedError();
     }
-    follow_log(latest->get_sequence_number());
+    const bool has_met_staged_commit = follow_log(latest->get_sequence_number());
     snapshot_ = std::move(latest);
     for (std::size_t row = 1; forced_row_step != 0 && row <= replayer_.get_row_count();
          row += forced_row_step) {
       found_rows_.push_back(static_cast<BatchRowId>(row));
     }
     withdraw_found_rows();
-    replacements_.has_released_lock = pending_rows_.size() > max_locked_row_count;
+    // The changes of small commits would be as many behind the next lock.
+    replacements_.has_released_lock =
+        has_met_staged_commit && pending_rows_.size() > max_locked_row_count;
     if (replacements_.has_released_lock) {
       locks_.get_implicit_locks().release_retry_lock();
     }
@@ -177,7 +179,8 @@ void RowRounds::finish_accesses() {
   charge_memory();
 }
 
-void RowRounds::follow_log(SequenceNumber last_sequence_number) {
+bool RowRounds::follow_log(SequenceNumber last_sequence_number) {
+  bool has_staged_commit = false;
   LogValidator validator(transaction_, snapshot_);
   validator.handle_change = [this](const Mutation& mutation) { handle_change(mutation); };
   validator.own_fragment_prefix = fragment_prefix_;
@@ -191,9 +194,11 @@ void RowRounds::follow_log(SequenceNumber last_sequence_number) {
         throw_conflict();
       }
       position = tail->last_sequence_number;
+      has_staged_commit |= !tail->staged_commits.empty();
       charge_memory();
     });
   }
+  return has_staged_commit;
 }
 
 void RowRounds::handle_change(const Mutation& mutation) {

@@ -36,8 +36,9 @@ class RowRounds {
   RowRounds& operator=(const RowRounds&) = delete;
 
   // Answers CommitProtocol::Revalidate, and suspends the fiber. Unless `forced_row_step` is zero,
-  // one row in that many counts as changed. It releases the implicit lock before it runs more than
-  // `max_locked_row_count` rows. After a conflict, the workspace cannot commit.
+  // one row in that many counts as changed. If it has met a staged commit, it releases the implicit
+  // lock before it runs more than `max_locked_row_count` rows. After a conflict, the workspace
+  // cannot commit.
   [[nodiscard]] Outcome run_round(std::size_t forced_row_step, std::size_t max_locked_row_count);
 
  private:
@@ -46,7 +47,8 @@ class RowRounds {
   void add_access(BatchRowId row, const CommandTrace::Access& access);
   void add_log_record(BatchRowId row);
   void finish_accesses();
-  void follow_log(SequenceNumber last_sequence_number);
+  // Returns whether it has met a staged commit.
+  [[nodiscard]] bool follow_log(SequenceNumber last_sequence_number);
   void handle_change(const Mutation& mutation);
   // Appends the rows that depend on such a mutation of `key` to found_rows_.
   void find_dependent_rows(std::string_view key, MutationKind kind);
