@@ -117,6 +117,15 @@ Neither raised the wait for a thread. Two more waits now count:
   On a host whose reads took 0.9 s at the 95th percentile, the node degraded, and its clients' p99 fell from 5 s to about 60 ms.
 - **The round trip to a majority,** beyond that of a node of the same site and beyond its own lowest. Without the first condition, clients would cross the same slow link. Without the second, a distant node in a cluster without site names would never serve.
 
+## Independent testing of the rebalancing
+
+| Find | Fix |
+|---|---|
+| Three of five nodes rebalanced at once, so a proxy with a majority had no server for 2 to 3.5 s | A majority must stay ready. So three surviving nodes of five cannot rebalance |
+| With only the slow node and its overloaded neighbor in their list, 45 of 80 sessions went back to the slow node. The neighbor took their admission there for a move | A closing node reports no login |
+| One query that did not yield for 100 ms degraded a healthy node at a utilization of 25% | The timer also samples the threads' processor time, and such a computation explains the wait |
+| After its other node had failed, a client had every second login refused | A login on a peer is forgotten after 5 s |
+
 ## Not covered
 
 A client whose address differs from node to node, as behind address translation between the sites, is never seen to move, so it stays.

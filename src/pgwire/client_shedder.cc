@@ -20,6 +20,8 @@ constexpr Duration trial_close_interval = std::chrono::seconds(1);
 // The closes of this long, at the full rate, may be pending. If the refusals and the new logins are
 // slower than the closes, the clients would otherwise run out of connections.
 constexpr Duration max_pending_close_backlog = std::chrono::milliseconds(750);
+// A client that returns has no other node, unless a peer has admitted it this recently.
+constexpr Duration other_node_lifetime = std::chrono::seconds(5);
 // A client need not replace its session.
 constexpr Duration pending_close_lifetime = std::chrono::seconds(3);
 // Unused tokens accumulate for this long.
@@ -103,6 +105,10 @@ LoginVerdict ClientShedder::choose_verdict(ClientKey key, MonotonicTime current_
   std::list<MonotonicTime>& refusal_times = client->refusal_times;
   if (!refusal_times.empty() && current_time - refusal_times.front() >= peer_login_timeout) {
     refusal_times.pop_front();
+    if (client->last_peer_login_time &&
+        current_time - *client->last_peer_login_time > other_node_lifetime) {
+      client->last_peer_login_time.reset();
+    }
     // Programs with and without a host list may share a key.
     client->has_no_other_node = !client->last_peer_login_time;
     return LoginVerdict::admit_exempt;
@@ -123,7 +129,8 @@ LoginVerdict ClientShedder::choose_verdict(ClientKey key, MonotonicTime current_
 LoginVerdict ClientShedder::decide_login(ClientKey key, MonotonicTime current_time) {
   const std::lock_guard lock(mutex_);
   const LoginVerdict verdict = choose_verdict(key, current_time);
-  if ((verdict == LoginVerdict::admit || verdict == LoginVerdict::admit_exempt) &&
+  // A peer must not close more sessions because its clients end up on a node that is closing too.
+  if (verdict == LoginVerdict::admit && !is_closing() &&
       unreported_logins_.size() < max_unreported_login_count) {
     unreported_logins_.push_back(key);
   }

@@ -74,7 +74,7 @@ class ClientShedder {
   // If it returns true, the caller must close one session of that client.
   [[nodiscard]] bool claim_close(ClientKey key, MonotonicTime current_time);
 
-  // Returns the logins that this node has admitted since the last call.
+  // Returns the logins that this node has admitted since the last call, except while closing.
   [[nodiscard]] std::vector<ClientKey> take_logins();
   void record_peer_logins(std::span<const ClientKey> keys, MonotonicTime current_time);
 

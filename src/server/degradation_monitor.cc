@@ -13,6 +13,7 @@ namespace quorate {
 namespace {
 
 constexpr Duration tick_interval = std::chrono::milliseconds(25);
+constexpr int saturated_utilization_percent = 85;
 constexpr Duration report_lifetime = 2 * degradation_interval;
 // The peers must have learned of the degradation, so that they report their logins.
 constexpr Duration min_shedding_delay = std::chrono::milliseconds(250);
@@ -21,6 +22,15 @@ constexpr Duration closing_duration = std::chrono::seconds(3);
 
 std::uint64_t count_samples(const StageHistogram& histogram) {
   return std::reduce(histogram.counts.begin(), histogram.counts.end());
+}
+
+Duration compute_max_increase(const std::vector<Duration>& times,
+                              const std::vector<Duration>& previous_times) {
+  Duration increase{0};
+  for (std::size_t index = 0; index < previous_times.size(); ++index) {
+    increase = std::max(increase, times[index] - previous_times[index]);
+  }
+  return increase;
 }
 
 Duration compute_majority_round_trip(const View& view, const std::vector<LinkStatistics>& links) {
@@ -70,6 +80,12 @@ void DegradationMonitor::handle_tick() {
        delay >= Duration::zero(); delay -= tick_interval) {
     timer_delays_.add_samples(delay, 1);
   }
+  const std::vector<Duration> previous_times =
+      std::exchange(tick_processor_times_, node_.sql_server.list_processor_times());
+  if (100 * compute_max_increase(tick_processor_times_, previous_times) >=
+      saturated_utilization_percent * elapsed_time) {
+    saturated_duration_ += elapsed_time;
+  }
   const bool has_new_sample = current_time - counters_.time >= degradation_interval;
   if (has_new_sample) {
     const ReplicaStatus status = node_.replica.get_status();
@@ -91,11 +107,8 @@ void DegradationMonitor::measure_interval(const ReplicaStatus& status, Monotonic
       .sync_count = static_cast<std::int64_t>(status.counters.log_sync_count),
       .sync_duration = status.counters.log_sync_duration,
       .processor_times = node_.sql_server.list_processor_times()};
-  Duration max_processor_time{0};
-  for (std::size_t index = 0; index < counters_.processor_times.size(); ++index) {
-    max_processor_time = std::max(
-        max_processor_time, counters.processor_times[index] - counters_.processor_times[index]);
-  }
+  const Duration max_processor_time =
+      compute_max_increase(counters.processor_times, counters_.processor_times);
   sample_ = {
       .request_wait = std::max(estimate_tail(counters.queue_waits, counters_.queue_waits),
                                estimate_tail(counters.apply_waits, counters_.apply_waits)),
@@ -111,7 +124,9 @@ void DegradationMonitor::measure_interval(const ReplicaStatus& status, Monotonic
       .sync_duration = (counters.sync_duration - counters_.sync_duration) /
                        std::max<std::int64_t>(counters.sync_count - counters_.sync_count, 1),
       .majority_round_trip =
-          compute_majority_round_trip(status.view, node_.network.get_link_statistics())};
+          compute_majority_round_trip(status.view, node_.network.get_link_statistics()),
+      .saturated_percent = static_cast<std::uint32_t>(100 * std::exchange(saturated_duration_, {}) /
+                                                      (current_time - counters_.time))};
   counters_ = std::move(counters);
 }
 

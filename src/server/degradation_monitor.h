@@ -88,6 +88,9 @@ class DegradationMonitor {
   // Confined to thread_.
   MonotonicTime last_tick_time_ = SystemClock().get_monotonic_time();
   StageHistogram timer_delays_;
+  std::vector<Duration> tick_processor_times_;
+  // In the current interval.
+  Duration saturated_duration_{0};
   Counters counters_{.time = last_tick_time_};
   ServiceSample sample_;
   DegradationState state_;

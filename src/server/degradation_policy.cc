@@ -21,6 +21,8 @@ constexpr std::uint64_t min_active_session_count = 20;
 constexpr std::uint64_t min_disk_read_count = 20;
 // From here on, the clients' own work explains the waits, and would follow them to any node.
 constexpr std::uint32_t busy_percent = 75;
+// A thread that computes without a break for this share of the time sets the 95th percentile.
+constexpr std::uint32_t min_saturated_percent = 5;
 constexpr int slow_interval_penalty = 4;
 
 Duration get_wait(const ServiceSample& sample) {
@@ -50,10 +52,26 @@ Duration compute_link_wait(const DegradationState& state, const ClusterSample& s
   return wait;
 }
 
+bool is_starved_beside(const ServiceSample& local, const ServiceSample& peer) {
+  return local.timer_delay >= std::max(min_starved_timer_delay, slow_ratio * peer.timer_delay);
+}
+
+// Zero if a client's long computation explains the wait, since it would follow that client. A
+// starved host also computes without a break, after each of its delays.
+Duration compute_thread_wait(const ClusterSample& sample) {
+  const ServiceSample& local = sample.local;
+  const bool is_explained =
+      local.saturated_percent >= min_saturated_percent &&
+      std::ranges::none_of(sample.serving_peers, [&local](const ServiceSample& peer) {
+        return is_starved_beside(local, peer);
+      });
+  return is_explained ? Duration::zero() : local.request_wait;
+}
+
 // What moving to a healthy node could save a request.
 Duration compute_avoidable_wait(const DegradationState& state, const ClusterSample& sample) {
   return std::max(
-      {sample.local.request_wait, compute_disk_wait(sample), compute_link_wait(state, sample)});
+      {compute_thread_wait(sample), compute_disk_wait(sample), compute_link_wait(state, sample)});
 }
 
 // Whether the matching peers alone are a majority of all nodes.
@@ -66,10 +84,6 @@ bool can_take_sessions(const ServiceSample& peer, Duration local_wait,
                        std::uint64_t session_count) {
   return slow_ratio * get_wait(peer) <= local_wait && peer.utilization_percent < busy_percent &&
          peer.free_session_count >= session_count;
-}
-
-bool is_starved_beside(const ServiceSample& local, const ServiceSample& peer) {
-  return local.timer_delay >= std::max(min_starved_timer_delay, slow_ratio * peer.timer_delay);
 }
 
 bool has_late_timer(const ServiceSample& local, const ServiceSample& peer) {
@@ -95,10 +109,18 @@ std::uint64_t count_excess_sessions(const ClusterSample& sample) {
     has_loaded_peer |= 4 * peer.request_count >= local.request_count;
   }
   const std::uint64_t mean_request_count = total_request_count / (sample.serving_peers.size() + 1);
-  const bool is_overloaded = wait >= min_overload_wait &&
-                             4 * local.request_count > 5 * mean_request_count &&
+  const auto exceeds_share = [&](const ServiceSample& node) {
+    return 4 * node.request_count > 5 * mean_request_count;
+  };
+  // Any other peer may be failing its health checks too.
+  const auto stays_ready = [&](const ServiceSample& peer) {
+    return peer.free_session_count > 0 &&
+           !(exceeds_share(peer) && get_wait(peer) >= min_overload_wait / 2);
+  };
+  const bool is_overloaded = wait >= min_overload_wait && exceeds_share(local) &&
                              local.active_session_count >= min_active_session_count &&
-                             has_loaded_peer && 2 * room_count >= sample.serving_peers.size();
+                             has_loaded_peer && 2 * room_count >= sample.serving_peers.size() &&
+                             has_majority(sample, stays_ready);
   return is_overloaded ? local.active_session_count * (local.request_count - mean_request_count) /
                              local.request_count
                        : 0;

@@ -34,11 +34,13 @@ struct ServiceSample {
   Duration sync_duration{0};
   // To the farthest node of the nearest majority; zero without one. It needs no clients.
   Duration majority_round_trip{0};
+  // The share of the timer's periods throughout which some SQL thread computed.
+  std::uint32_t saturated_percent = 0;
 
   void serialize(auto& archive) {
     archive(request_wait, timer_delay, utilization_percent, request_count, active_session_count,
-            free_session_count, disk_read_wait, disk_read_count, sync_duration,
-            majority_round_trip);
+            free_session_count, disk_read_wait, disk_read_count, sync_duration, majority_round_trip,
+            saturated_percent);
   }
 };
 

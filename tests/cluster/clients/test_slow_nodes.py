@@ -225,9 +225,9 @@ def test_local_client_is_not_mistaken_for_those_of_other_hosts(create_cluster, t
         address = local_node.get_connection_string(application_name="shop")
         return [*emulator, "--site", local_node.site, "--", *arguments, "-f", script_path, address]
 
-    def is_local_client_served():
+    def run_local_client():
         command = make_local_command(node, "psql")
-        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+        return subprocess.run(command, capture_output=True, text=True, check=False)
 
     pgbench_command = make_local_command(cluster.nodes[1], "pgbench", "-nC", "-R20", "-T600")
     with (
@@ -236,8 +236,9 @@ def test_local_client_is_not_mistaken_for_those_of_other_hosts(create_cluster, t
         subprocess.Popen(pgbench_command) as other_host_client,
     ):
         try:
-            wait_until(lambda: not is_local_client_served(), "a login is refused")
-            assert is_local_client_served()
+            # A session that was admitted just before the refusals begin may be closed instead.
+            wait_until(lambda: REFUSAL_MESSAGE in run_local_client().stderr, "a login is refused")
+            assert run_local_client().returncode == 0
             assert is_degraded(node)
             assert other_host_client.poll() is None
         finally:

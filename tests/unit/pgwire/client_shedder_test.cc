@@ -115,6 +115,17 @@ TEST_F(ClientShedderTest, ReturningClientDoesNotExemptOthersWithItsKey) {
   EXPECT_TRUE(shedder_.claim_close(key, time_));
 }
 
+TEST_F(ClientShedderTest, ClientWhoseOtherNodeHasFailedIsLeftAloneAndNotReported) {
+  ASSERT_EQ(shedder_.decide_login(key, time_), refuse);
+  record_peer_login();
+  time_ += 5s;
+  ASSERT_EQ(shedder_.decide_login(key, time_), refuse);
+  time_ += ClientShedder::peer_login_timeout;
+  EXPECT_EQ(shedder_.decide_login(key, time_), admit_exempt);
+  EXPECT_EQ(shedder_.decide_login(key, time_), admit);
+  EXPECT_TRUE(shedder_.take_logins().empty());
+}
+
 TEST_F(ClientShedderTest, LateReportOfAPeerResumesClosing) {
   EXPECT_EQ(shedder_.decide_login(key, time_), refuse);
   time_ += 1s;

@@ -199,9 +199,21 @@ TEST_F(RebalancingTest, OnlyLoadedNodeKeepsItsClients) {
 
 TEST_F(RebalancingTest, HalfOfThePeersMustHaveRoom) {
   sample_.serving_peers[0].request_wait = 26ms;
-  sample_.serving_peers[1].free_session_count = 0;
+  sample_.serving_peers[1].utilization_percent = 75;
   expect_no_degradation();
   sample_.serving_peers[1] = healthy_sample;
+  EXPECT_EQ(run_intervals(4), rebalancing);
+}
+
+TEST_F(RebalancingTest, PeersThatStayReadyMustBeAMajority) {
+  set_load(8000, 100ms);
+  sample_.local.utilization_percent = 100;
+  sample_.serving_peers = {healthy_sample, healthy_sample, sample_.local, sample_.local};
+  expect_no_degradation();
+  sample_.serving_peers = std::vector(3, healthy_sample);
+  sample_.serving_peers[0].free_session_count = 0;
+  expect_no_degradation();
+  sample_.serving_peers[0] = healthy_sample;
   EXPECT_EQ(run_intervals(4), rebalancing);
 }
 
@@ -223,6 +235,14 @@ TEST_F(DegradationPolicyTest, NodeWithFewActiveSessionsKeepsThem) {
 TEST_F(DegradationPolicyTest, NodeThatIsBusyWithItsClientsWorkKeepsThem) {
   sample_.local.utilization_percent = 75;
   expect_no_degradation();
+}
+
+TEST_F(DegradationPolicyTest, LongComputationExplainsTheWaitUnlessTheTimerIsLate) {
+  sample_.local.saturated_percent = 5;
+  sample_.local.timer_delay = 3ms;
+  expect_no_degradation();
+  sample_.local.timer_delay = 4ms;
+  EXPECT_EQ(run_intervals(4), degraded);
 }
 
 TEST_F(DegradationPolicyTest, DisabledNodeKeepsItsClients) {
