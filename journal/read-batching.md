@@ -49,6 +49,12 @@ A loop wakes up at most every 0.7 ms, while 32 of its sessions wait for the disk
 
 The rate of reads alone would be the wrong condition: one scan of a secondary index reads 6,000 times a second, and would take five times as long. So sessions are counted, and one with more than 8 waits in a window ends the batching.
 
+## Deferred completions were removed
+
+With `DEFER_TASKRUN`, only an edge-triggered eventfd tells the loop of a completion. On Linux 7.3, with table files on a tmpfs, a session that updated a row of 1 MiB then waited forever within
+its first few hundred updates. In one such hang the ring had 3 submissions and 2 completions, and the eventfd had been signaled for the third. A loop of plain reads did not reproduce it, nor did the node under `strace`,
+so the race in the kernel is not identified. The ring is again level-triggered, with `COOP_TASKRUN`. The ratios above were measured with deferred completions, and have not been measured without them.
+
 ## Finding the block
 
 A binary search of a file's index missed the processor's caches at most of its steps. It now interpolates first, and searches 32 entries if they enclose the key. In one profile that alternated both, the search fell from 1.6 to 1.0 us per write.

@@ -9,9 +9,7 @@
 #include <liburing.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 
-#include "common/file_descriptor.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/fiber.h"
 #include "runtime/read_batching_policy.h"
@@ -61,11 +59,6 @@ class ReadRing final : public DescriptorHandler {
   }
 
   void handle_events(std::uint32_t /*events*/) override {
-    if (started_count_ == 0) {
-      return;
-    }
-    // If it leaves some completions deferred, those that it posts cause another event.
-    io_uring_get_events(&ring_);
     for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring_, &completion) == 0;) {
       const Request& request = *static_cast<Request*>(io_uring_cqe_get_data(completion));
       request.read->result = completion->res;
@@ -96,23 +89,14 @@ class ReadRing final : public DescriptorHandler {
 
   // Returns zero or a negated errno.
   int open_ring() {
-    // With these flags, a completion neither interrupts the loop nor ends its sleep.
-    int result = io_uring_queue_init(max_started_count, &ring_,
-                                     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
-    if (result == -EINVAL) {  // They need Linux 6.1.
+    // The loop enters the kernel often enough to need no interrupt for a completion.
+    // IORING_SETUP_DEFER_TASKRUN has lost wake-ups; see journal/read-batching.md.
+    int result = io_uring_queue_init(max_started_count, &ring_, IORING_SETUP_COOP_TASKRUN);
+    if (result == -EINVAL) {  // The flag needs Linux 5.19.
       result = io_uring_queue_init(max_started_count, &ring_, 0);
     }
-    if (result != 0) {
-      return result;
-    }
-    // The ring's own descriptor does not report deferred completions. This one is edge-triggered,
-    // so its counter is never read.
-    event_descriptor_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-    const int descriptor = event_descriptor_.get();
-    result = descriptor >= 0 && loop_.watch_descriptor(descriptor, EPOLLIN | EPOLLET, *this)
-                 ? io_uring_register_eventfd(&ring_, descriptor)
-                 : -errno;
-    if (result != 0) {
+    if (result == 0 && !loop_.watch_descriptor(ring_.ring_fd, EPOLLIN, *this)) {
+      result = -errno;
       io_uring_queue_exit(&ring_);
     }
     return result;
@@ -144,7 +128,6 @@ class ReadRing final : public DescriptorHandler {
 
   EpollLoop& loop_;
   io_uring ring_{};
-  FileDescriptor event_descriptor_;
   ReadBatchingPolicy policy_;
   bool is_open_ = false;
   bool is_submission_scheduled_ = false;

@@ -1,4 +1,4 @@
-"""Table files are read through io_uring, also on a kernel before 6.1."""
+"""Table files are read through io_uring, also on a kernel before 5.19."""
 
 from preload_libraries import compile_library
 
