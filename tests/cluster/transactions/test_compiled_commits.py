@@ -159,6 +159,11 @@ def test_detached_commit_is_visible_and_interruptible(create_cluster, action):
         assert activity == ["active", INCREMENT[0]]
         if action != "timeout":
             observer.execute(f"SELECT pg_{action}_backend({process_id})")
+        if action == "terminate":
+            # Longer than the 250 ms after which an interrupted commit reports 08007.
+            time.sleep(0.35)
+            # At 900 ms, the node loses its quorum after 2.5 s, which also gives 08007.
+            cluster.run_emulator("set", "--site", "west", "--round-trip-ms", 1)
         replies = client.wire.exchange(b"")
         assert west.get_metrics()[COMPILED_METRIC] == 1
         if action == "terminate":
