@@ -61,10 +61,11 @@ void FeedSession::create_slot(const std::string& name, std::string_view plugin, 
   std::shared_ptr<AcquiredSlot> slot = lock_slot(name);
   const Oid database_oid = session.environment.get_context().database_oid;
   if (plugin == test_decoding_plugin) {
-    // The slot's publication would conflict with those writes, and wait for those locks.
+    // The slot's publication would conflict with those writes, and wait for those locks. A write
+    // without an effect conflicts too, because the commit certifies its table's descriptor.
     if (Transaction* attempt = session.transaction.find_attempt();
-        attempt != nullptr &&
-        (attempt->has_writes() || attempt->get_locks().has_table_or_row_locks())) {
+        attempt != nullptr && (attempt->has_writes() || attempt->requires_certification() ||
+                               attempt->get_locks().has_table_or_row_locks())) {
       throw SqlError(SqlState::active_sql_transaction,
                      "cannot create logical replication slot in transaction that has performed "
                      "writes or locked a table or row");
