@@ -31,16 +31,17 @@ constexpr Duration input_timeout = milliseconds(50);
 constexpr Duration commit_poll_interval = milliseconds(1);
 // Of the commits that record a position without changes.
 constexpr Duration idle_commit_interval = milliseconds(500);
-constexpr Duration source_timeout = std::chrono::seconds(60);
+constexpr std::chrono::seconds max_source_timeout{60};
 
 // A batch is buffered, and executed in parallel while its predecessor commits. If that fails for
 // any reason, or the batch cannot be buffered, this thread applies it in order after that commit.
 class ChangeApplier {
  public:
-  ChangeApplier(const WorkerSetup& setup, Lsn& current_lsn)
+  ChangeApplier(const WorkerSetup& setup, Lsn& current_lsn, std::chrono::seconds& source_timeout)
       : setup_(setup),
         subscription_(setup.subscription),
         current_lsn_(current_lsn),
+        source_timeout_(source_timeout),
         failed_lsn_(std::exchange(current_lsn, 0)),
         session_(setup),
         chain_(setup.service.get_transaction_manager()),
@@ -48,6 +49,7 @@ class ChangeApplier {
 
   [[noreturn]] void run_stream() {
     start_stream();
+    receipt_time_ = SystemClock().get_monotonic_time();
     while (true) {
       const std::optional<std::string_view> message =
           source_.read_copy_data(is_batch_ready()              ? Duration::zero()
@@ -60,8 +62,11 @@ class ChangeApplier {
       if (!message->empty()) {
         receipt_time_ = time;
         handle_stream_message(Decoder(*message));
-      } else if (time >= receipt_time_ + source_timeout) {
-        throw SqlError(SqlState::connection_failure, "the publisher has sent nothing for 60 s");
+      } else if (time >= receipt_time_ + get_source_timeout()) {
+        const std::chrono::seconds timeout = get_source_timeout();
+        source_timeout_ = std::min(2 * timeout, max_source_timeout);
+        throw_sql_error(SqlState::connection_failure, "the publisher has sent nothing for {} s",
+                        timeout.count());
       } else if (!chain_.is_committing()) {
         wait_for_predecessor();
       }
@@ -96,6 +101,13 @@ class ChangeApplier {
     source_.execute_command(
         "SELECT pg_catalog.set_config(name, '10s', false) FROM pg_catalog.pg_settings "
         "WHERE name = 'wal_sender_timeout' AND source = 'default' AND context = 'user'");
+    // A busy PostgreSQL answers only after half of that timeout, if the operator has raised it.
+    has_raised_timeout_ =
+        !source_
+             .execute_command(
+                 "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'wal_sender_timeout' "
+                 "AND CASE WHEN unit = 'ms' THEN setting::int NOT BETWEEN 1 AND 10000 END")
+             .empty();
     std::string names;
     for (const std::string& name : subscription_.publication_names) {
       names += (names.empty() ? "" : ",") + quote_token(name, '"');
@@ -106,6 +118,10 @@ class ChangeApplier {
         quote_token(names, '\''), subscription_.is_binary ? ", binary 'true'" : ""));
     status_sender_.emplace(source_);
     send_status(/*requests_reply=*/true);
+  }
+
+  [[nodiscard]] std::chrono::seconds get_source_timeout() const {
+    return has_raised_timeout_ ? max_source_timeout : source_timeout_;
   }
 
   void send_status(bool requests_reply) {
@@ -337,6 +353,7 @@ class ChangeApplier {
   // Call it once the last submitted batch has committed.
   void confirm_position() {
     if (std::exchange(committed_lsn_, submitted_lsn_) != submitted_lsn_) {
+      source_timeout_ = min_source_timeout;
       receipt_time_ = SystemClock().get_monotonic_time();
     }
     send_status(/*requests_reply=*/false);
@@ -345,6 +362,7 @@ class ChangeApplier {
   const WorkerSetup& setup_;
   const Subscription& subscription_;
   Lsn& current_lsn_;
+  std::chrono::seconds& source_timeout_;
   Lsn failed_lsn_;
   WorkerSession session_;
   CommitChain chain_;
@@ -365,14 +383,17 @@ class ChangeApplier {
   Lsn received_lsn_ = 0;
   std::int64_t source_time_ = 0;
   bool is_batch_open_ = false;
+  // The source's wal_sender_timeout is disabled, or above min_source_timeout.
+  bool has_raised_timeout_ = false;
   MonotonicTime batch_time_;
-  MonotonicTime receipt_time_ = SystemClock().get_monotonic_time();
+  MonotonicTime receipt_time_;
 };
 
 }  // namespace
 
-void apply_changes(const WorkerSetup& setup, Lsn& current_lsn) {
-  ChangeApplier(setup, current_lsn).run_stream();
+void apply_changes(const WorkerSetup& setup, Lsn& current_lsn,
+                   std::chrono::seconds& source_timeout) {
+  ChangeApplier(setup, current_lsn, source_timeout).run_stream();
 }
 
 }  // namespace quorate::sql

@@ -192,6 +192,7 @@ void SubscriptionSupervisor::run_worker(Worker& worker) const try {
   set_thread_name("subscription");
   WorkerSetup setup{service_, [&worker] { worker.throw_if_stopping(); }, worker.database_oid};
   Lsn current_lsn = 0;
+  std::chrono::seconds source_timeout = min_source_timeout;
   for (Duration retry_delay = min_retry_delay;;) {
     const MonotonicTime start_time = SystemClock().get_monotonic_time();
     try {
@@ -201,7 +202,7 @@ void SubscriptionSupervisor::run_worker(Worker& worker) const try {
       if (needs_copy(setup.subscription)) {
         copy_tables(setup);
       }
-      apply_changes(setup, current_lsn);
+      apply_changes(setup, current_lsn, source_timeout);
     } catch (...) {
       const std::optional<SqlError> error = convert_worker_exception();
       if (error) {

@@ -443,8 +443,7 @@ def has_subscription_thread(node):
     return any(path.read_text() == "feed-status\n" for path in paths)
 
 
-def test_subscription_continues_while_its_node_is_paused(cluster, postgres, create_database):
-    source = create_database(postgres)
+def check_takeover_from_paused_worker(cluster, source, create_database):
     target = create_database(cluster.nodes[0].get_connection_string())
     for connection in (source, target):
         connection.execute("CREATE TABLE items (id int)")
@@ -466,6 +465,66 @@ def test_subscription_continues_while_its_node_is_paused(cluster, postgres, crea
             timeout=50,
         )
     worker_node.send_signal(signal.SIGCONT)
+
+
+def test_subscription_continues_while_its_node_is_paused(cluster, postgres, create_database):
+    check_takeover_from_paused_worker(cluster, create_database(postgres), create_database)
+
+
+def test_quorate_source_frees_the_slot_of_a_paused_worker(cluster, quorate, create_database):
+    check_takeover_from_paused_worker(cluster, quorate, create_database)
+
+
+def test_subscription_leaves_a_paused_source_node(cluster, quorate, create_database):
+    first_node, second_node, _ = cluster.nodes
+    source = create_database(second_node.get_connection_string())
+    for connection in (source, quorate):
+        connection.execute("CREATE TABLE items (id int)")
+    source.execute("CREATE PUBLICATION feed FOR TABLE items")
+    source.address = psycopg.conninfo.make_conninfo(
+        source.address,
+        host=f"{first_node.host},{second_node.host}",
+        port=f"{first_node.sql_port},{second_node.sql_port}",
+        connect_timeout=2,
+    )
+    name = subscribe_target(quorate, source, "WITH (copy_data = false)")
+    source.execute("INSERT INTO items VALUES (1)")
+    wait_for_rows(quorate, "TABLE items", [(1,)])
+
+    first_node.send_signal(signal.SIGSTOP)
+    source.execute("INSERT INTO items VALUES (2)")
+
+    wait_until(
+        lambda: get_rows(quorate, "SELECT count(*) FROM items") == [(2,)],
+        "the subscription continues before the longest source timeout of 60 s",
+        timeout=50,
+    )
+    first_node.send_signal(signal.SIGCONT)
+    quorate.execute(f"DROP SUBSCRIPTION {name}")
+
+
+@pytest.mark.known_bug("the feed has no delete for the expired holder of a second unique key")
+def test_standby_accepts_the_reused_unique_key_of_an_expired_row(quorate, create_database):
+    source = create_database(quorate.address)
+    # The longer ttl stands for the later deadline of a row that the standby has applied late.
+    for connection, ttl in ((source, "1 s"), (quorate, "1 h")):
+        connection.execute(
+            f"CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE) WITH (ttl = '{ttl}')"
+        )
+    source.execute("CREATE PUBLICATION feed FOR TABLE items WITH (skip_expiry)")
+    name = subscribe_target(quorate, source, "WITH (copy_data = false)")
+    errors = f"SELECT apply_error_count FROM pg_stat_subscription_stats WHERE subname = '{name}'"
+    try:
+        source.execute("INSERT INTO items VALUES (1, 7)")
+        wait_for_rows(source, "TABLE items", [])
+        source.execute("INSERT INTO items VALUES (2, 7)")
+        wait_until(
+            lambda: (2, 7) in get_rows(quorate, "TABLE items") or get_rows(quorate, errors)[0][0],
+            "the standby has applied or refused the second row",
+        )
+        assert get_rows(quorate, "TABLE items") == [(2, 7)]
+    finally:
+        quorate.execute(f"DROP SUBSCRIPTION {name}")
 
 
 @pytest.mark.parametrize("command", ["recover", "restore"])

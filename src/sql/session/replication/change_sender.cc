@@ -20,9 +20,14 @@ constexpr Duration busy_poll_interval = milliseconds(1);
 constexpr Duration idle_poll_interval = milliseconds(5);
 // Of the checks of the slot, the keepalive messages and the commits of the confirmed position.
 constexpr Duration maintenance_interval = milliseconds(200);
-constexpr Duration reply_request_interval = std::chrono::seconds(10);
-// The setting wal_sender_timeout.
-constexpr Duration reply_timeout = std::chrono::seconds(60);
+constexpr Duration max_reply_request_interval = std::chrono::seconds(10);
+
+// Nullopt if wal_sender_timeout is zero.
+std::optional<milliseconds> find_reply_timeout(const Settings& settings) {
+  const milliseconds timeout(parse_setting_number(
+      SettingType::duration, find_setting_value(settings, "wal_sender_timeout").value()));
+  return timeout > milliseconds::zero() ? std::optional(timeout) : std::nullopt;
+}
 
 class ChangeSender {
  public:
@@ -97,10 +102,11 @@ class ChangeSender {
   }
 
   void require_recent_reply() const {
-    if (SystemClock().get_monotonic_time() >= reply_time_ + reply_timeout) {
-      throw SqlError(
-          SqlState::connection_failure,
-          "terminating the replication stream because the client has sent no status for 60 s");
+    if (reply_timeout_ && SystemClock().get_monotonic_time() >= reply_time_ + *reply_timeout_) {
+      throw_sql_error(SqlState::connection_failure,
+                      "terminating the replication stream because the client has sent no status "
+                      "within wal_sender_timeout={}ms",
+                      reply_timeout_->count());
     }
   }
 
@@ -155,7 +161,7 @@ class ChangeSender {
     session_.monitor.throw_if_interrupted();
     require_valid_stream();
     require_recent_reply();
-    if (const bool is_due = maintenance_time_ >= request_time_ + reply_request_interval;
+    if (const bool is_due = maintenance_time_ >= request_time_ + reply_request_interval_;
         is_due || announced_entry_ < follower_.get_position()) {
       request_time_ = is_due ? maintenance_time_ : request_time_;
       send_keepalive(is_due);
@@ -205,6 +211,11 @@ class ChangeSender {
   AcquiredSlot& slot_;
   LogFollower follower_;
   std::unique_ptr<ChangeEncoder> encoder_;
+  const std::optional<milliseconds> reply_timeout_ =
+      find_reply_timeout(session_.environment.get_settings());
+  const Duration reply_request_interval_ =
+      reply_timeout_ ? std::min<Duration>(*reply_timeout_ / 2, max_reply_request_interval)
+                     : max_reply_request_interval;
   ReplicationProgress progress_;
   std::string message_;
   std::int64_t send_time_ = 0;
