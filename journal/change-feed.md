@@ -160,7 +160,23 @@ the publications of the higher ones, so a consumer of both gets only the topmost
 | Assume it while `check_function_bodies` is off | An edited dump of PostgreSQL would lose deletes without being asked |
 | **A table option that names the publications** | `pg_dump` copies `reloptions` verbatim |
 
-PostgreSQL refuses that option, so a table without a `ttl` gets it only if no other table of the publication can carry it.
+Only tables with a `ttl` get that option. A publication without one cannot fail before its label is restored, so a security label carries the option too.
+That replaced an option on the publication's oldest table, which an empty publication lacks, and which made PostgreSQL refuse that table.
+
+## A lagging standby with a second unique key
+
+The feed deletes an expired primary key before its reuse, but knows no expired holder of another unique key. The standby stops until its copy expires.
+
+| Option, not built | Objection |
+|---|---|
+| The standby deletes any conflicting row | It loses rows if only the standby has that index |
+| The same, if the source's catalog has the index | The catalog is later than the change. Rows that were legal duplicates before the index was built would be lost |
+| The standby counts the `ttl` from the source's commit time | A wrong clock of the source would expire rows early, and copied rows have no such time |
+| The logged description of a table lists its unique keys | Safe, but `pgoutput` has no field for them, so it needs an extension of the protocol |
+
+## A silent source
+
+A fixed timeout of 10 s would end the stream of a source that needs longer to decode a filtered transaction, again and again. So it doubles until a position commits.
 
 ## Measurements
 

@@ -62,7 +62,6 @@ follow those of version 5. Raise `ReplayRequest::current_format_version` too.
 | Outage | A subscription with several hosts stalls with 55000 if the first has received a snapshot since its position | `test_subscription_skips_a_node_that_lacks_its_position` |
 | Delay | A cancellation waits for the current call of ICU | `test_statement_timeout_ends_call_of_icu` |
 | Delay | Bulk work and reconnect storms miss their latency targets | None |
-| False error | A dump loses the `skip_expiry` of a publication without a table that has a `ttl` | `test_dump_restores_skip_expiry` |
 | False error | The caller of a user's aggregate needs `EXECUTE` on its support functions | `test_aggregate_calls_support_function_with_privilege_of_its_owner` |
 
 Its journal also lists accepted statements that PostgreSQL refuses: `ONLY` changes that leave a partition stricter than its parent, and a write

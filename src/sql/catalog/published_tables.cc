@@ -12,21 +12,6 @@ const Index* find_primary_index(const Relation& table) {
                                                             : nullptr;
 }
 
-// PostgreSQL cannot restore a table with the option skip_expiry. So a table without a ttl has it
-// only if it is the publication's first, and none has a ttl.
-bool is_only_option_carrier(const Catalog& catalog, const Relation& table,
-                            const Publication& publication) {
-  const Catalog uncertified(catalog, nullptr);
-  for (const auto& [oid, other] : uncertified.get_relations()) {
-    if (!other->partitioning && (oid < table.oid || other->expiry) &&
-        std::ranges::count(list_table_publications(uncertified, *other), publication.oid,
-                           [](const auto& entry) { return entry.publication->oid; }) > 0) {
-      return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 bool is_publishable(const Catalog& catalog, const Relation& table) {
@@ -71,13 +56,13 @@ std::vector<TablePublication> list_table_publications(const Catalog& catalog, co
 }
 
 std::string format_expiry_publications(const Catalog& catalog, const Relation& table) {
-  if (table.partitioning && !table.expiry) {
-    return "";
+  if (!table.expiry) {
+    return table.partitioning ? ""
+                              : join_publication_names(list_pending_expiry_publications(table));
   }
   std::set<std::string> names = list_pending_expiry_publications(table);
   for (const TablePublication& entry : list_table_publications(catalog, table)) {
-    if (entry.publication->skips_expiry && entry.publication->slot_name.empty() &&
-        (table.expiry || is_only_option_carrier(catalog, table, *entry.publication))) {
+    if (entry.publication->skips_expiry && entry.publication->slot_name.empty()) {
       names.insert(entry.publication->name);
     }
   }

@@ -1,6 +1,7 @@
 #include "sql/ddl/feed_statements.h"
 
 #include "sql/catalog/database.h"
+#include "sql/catalog/publication_label.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/subscriptions.h"
@@ -51,6 +52,20 @@ void set_property(DdlContext& ddl, const Node& statement, auto& descriptor,
   }
 }
 
+void set_security_label(DdlContext& ddl, const PgQuery__SecLabelStmt& statement) {
+  const std::string_view provider = statement.provider;
+  const std::string_view label = statement.label;
+  if (!provider.empty() && provider != publication_label_provider) {
+    throw_sql_error(SqlState::invalid_parameter_value,
+                    "security label provider \"{}\" is not loaded", provider);
+  }
+  if (!label.empty() && label != skip_expiry_label) {
+    throw_sql_error(SqlState::invalid_name, "'{}' is not a valid security label", label);
+  }
+  edit_publication(ddl, get_string(*statement.object),
+                   [&](Publication& publication) { publication.skips_expiry = !label.empty(); });
+}
+
 }  // namespace
 
 std::string find_feed_command_tag(const Node& statement) {
@@ -59,6 +74,10 @@ std::string find_feed_command_tag(const Node& statement) {
       return "CREATE PUBLICATION";
     case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
       return "ALTER PUBLICATION";
+    case PG_QUERY__NODE__NODE_SEC_LABEL_STMT:
+      return statement.sec_label_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_PUBLICATION
+                 ? "SECURITY LABEL"
+                 : "";
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return statement.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_PUBLICATION
                  ? "DROP PUBLICATION"
@@ -84,6 +103,8 @@ void run_feed_statement(DdlContext& ddl, const Node& statement) {
       return create_publication(ddl, *statement.create_publication_stmt);
     case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
       return alter_publication(ddl, *statement.alter_publication_stmt);
+    case PG_QUERY__NODE__NODE_SEC_LABEL_STMT:
+      return set_security_label(ddl, *statement.sec_label_stmt);
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return drop_publications(ddl, *statement.drop_stmt);
     case PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT:

@@ -1,5 +1,6 @@
 #include "sql/system/feed_tables.h"
 
+#include "sql/catalog/publication_label.h"
 #include "sql/catalog/published_tables.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/feed/source_connection.h"
@@ -9,6 +10,7 @@
 #include "sql/system/expression_nodes.h"
 #include "sql/system/function_arguments.h"
 #include "sql/types/log_position.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -34,6 +36,17 @@ void scan_publications(SystemScan& scan) {
                    publication.has_all_tables, has_kind(ChangeKind::insert),
                    has_kind(ChangeKind::update), has_kind(ChangeKind::remove),
                    has_kind(ChangeKind::truncate), publication.publishes_via_root});
+  }
+}
+
+void scan_publication_labels(SystemScan& scan) {
+  for (const Publication& publication : scan.catalog.get_database().publications) {
+    if (publication.skips_expiry && publication.slot_name.empty()) {
+      scan.set_column("objname", quote_identifier(publication.name));
+      scan.set_column("objtype", "publication");
+      scan.emit_row(
+          {publication.oid, pg_publication_oid, publication_label_provider, skip_expiry_label});
+    }
   }
 }
 
@@ -169,6 +182,8 @@ std::vector<SystemRowSource> list_feed_sources() {
       {"pg_publication_rel", "oid, prpubid, prrelid, prqual, prattrs", nullptr, scan_members},
       {"pg_publication_tables", "pubname, schemaname, tablename, attnames, rowfilter", nullptr,
        scan_published_table},
+      {"pg_seclabel", "objoid, classoid, objsubid=0, provider, label", scan_publication_labels},
+      {"pg_seclabels", "objoid, classoid, objsubid=0, provider, label", scan_publication_labels},
       {"pg_subscription",
        "oid, subdbid, subskiplsn, subname, subowner, subenabled, subbinary, substream=f, "
        "subtwophasestate=d, subdisableonerr, subconninfo, subslotname, subsynccommit=on, "

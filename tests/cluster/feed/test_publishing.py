@@ -324,6 +324,26 @@ def test_text_slot_does_not_conflict_with_its_own_transaction(source):
     source.execute(f"SELECT pg_advisory_xact_lock(1); {create}; {drop}")
 
 
+@pytest.mark.parametrize("level", ["SERIALIZABLE", "READ COMMITTED"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM items WHERE id = -1",
+        "SAVEPOINT a; INSERT INTO items VALUES (1); ROLLBACK TO a",
+        "TABLE items FOR UPDATE",
+        "CREATE TABLE IF NOT EXISTS items ()",
+    ],
+)
+def test_text_slot_is_refused_after_a_write_without_effect(source, level, statement):
+    source.execute(f"BEGIN ISOLATION LEVEL {level}; {statement}")
+    name = f"text_{source.info.dbname}"
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+        source.execute(f"SELECT pg_create_logical_replication_slot('{name}', 'test_decoding')")
+    source.execute("ROLLBACK")
+    query = "SELECT 1 FROM pg_replication_slots WHERE slot_name = %s"
+    assert source.execute(query, [name]).fetchall() == []
+
+
 def test_text_slot_waits_for_read_committed_writers(source):
     with (
         concurrent.futures.ThreadPoolExecutor() as executor,
@@ -473,6 +493,38 @@ def test_dump_restores_a_publication_of_expiring_rows(source, create_database):
     assert target.execute(query).fetchall() == [(["ttl=1 day", "skip_expiry=feed,renamed"],)]
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
         target.execute('CREATE PUBLICATION "A, b" FOR TABLE events')
+
+
+def test_dump_restores_skip_expiry_of_an_empty_publication(source, create_database):
+    source.execute("DROP PUBLICATION feed; CREATE PUBLICATION plain")
+    source.execute('CREATE PUBLICATION "A, b" WITH (skip_expiry)')
+    dump = subprocess.check_output([POSTGRES_BINARY_DIRECTORY / "pg_dump", "-Fc", source.address])
+    target = create_database(source.address)
+    restore = [POSTGRES_BINARY_DIRECTORY / "pg_restore", "-e", "-d", target.address]
+    subprocess.run(restore, input=dump, check=True)
+    target.execute("CREATE TABLE events (id int) WITH (ttl = '1 day')")
+    target.execute('ALTER PUBLICATION "A, b" ADD TABLE events')
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        target.execute("ALTER PUBLICATION plain ADD TABLE events")
+
+
+def test_security_label_of_a_publication_is_its_skip_expiry(source):
+    query = "SELECT objtype, objname, provider, label FROM pg_seclabels"
+    source.execute("SECURITY LABEL FOR quorate ON PUBLICATION feed IS 'skip_expiry'")
+    assert source.execute(query).fetchall() == [("publication", "feed", "quorate", "skip_expiry")]
+    source.execute("CREATE TABLE events (id int) WITH (ttl = '1 day')")
+    source.execute(f"CREATE ROLE {source.info.dbname}")
+    for statement, sqlstate in [
+        ("SECURITY LABEL ON PUBLICATION feed IS NULL", "55000"),
+        ("SECURITY LABEL ON PUBLICATION feed IS 'other'", "42602"),
+        ("SECURITY LABEL FOR selinux ON PUBLICATION feed IS 'skip_expiry'", "22023"),
+        ("SECURITY LABEL ON TABLE items IS 'skip_expiry'", "0A000"),
+        (f"SET ROLE {source.info.dbname}; SECURITY LABEL ON PUBLICATION feed IS NULL", "42501"),
+    ]:
+        with pytest.raises(psycopg.errors.lookup(sqlstate)):
+            source.execute(statement)
+    source.execute("DROP TABLE events; SECURITY LABEL ON PUBLICATION feed IS NULL")
+    assert source.execute(query).fetchall() == []
 
 
 def publish_items(node):
