@@ -19,6 +19,8 @@ class ByteStream {
 
   // Returns zero if no bytes are available now.
   virtual std::size_t read_available(std::span<char> buffer) = 0;
+  // The same, but leaves the end of the stream for read_available() to report.
+  virtual std::size_t read_ahead(std::span<char> buffer) { return read_available(buffer); }
   // Suspends the fiber until read_available() may return bytes.
   virtual void wait_until_readable() = 0;
   // Suspends the fiber while the socket is full.

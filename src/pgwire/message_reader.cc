@@ -90,7 +90,7 @@ std::optional<Message> MessageReader::preview_message() {
 // A driver may send each message in its own TLS record, and one read returns one record.
 void MessageReader::read_ahead() {
   using namespace std::string_view_literals;
-  // The connection may end after a Sync or a Terminate, which must not fail the earlier messages.
+  // A Sync or a Terminate ends the pipeline.
   while (may_continue_pipeline() && end_ - begin_ < max_idle_capacity &&
          !get_buffered_bytes().ends_with("S\0\0\0\4"sv) &&
          !get_buffered_bytes().ends_with("X\0\0\0\4"sv)) {
@@ -100,7 +100,7 @@ void MessageReader::read_ahead() {
       }
       retained_buffer_ = replace_buffer(std::max(capacity_, max_idle_capacity));
     }
-    const std::size_t byte_count = stream_.read_available({&buffer_[end_], capacity_ - end_});
+    const std::size_t byte_count = stream_.read_ahead({&buffer_[end_], capacity_ - end_});
     if (byte_count == 0) {
       return;
     }

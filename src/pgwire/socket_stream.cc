@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -154,6 +155,11 @@ ssize_t SocketStream::receive_bytes(std::span<char> buffer) {
                                               : recv(descriptor_, buffer.data(), buffer.size(), 0);
   // New data raises a new edge. The end of the stream may already have raised its only one.
   is_readable_ = has_peer_closed_ || byte_count == static_cast<ssize_t>(buffer.size());
+  if (is_reading_ahead_ && (byte_count == 0 || (byte_count < 0 && errno != EAGAIN))) [[unlikely]] {
+    is_readable_ = true;
+    errno = EAGAIN;
+    return -1;
+  }
   return byte_count;
 }
 
@@ -232,6 +238,11 @@ std::size_t SocketStream::read_available(std::span<char> buffer) {
     if (error == SSL_ERROR_WANT_READ) {
       break;
     }
+    // The next read reports the peer's close_notify again.
+    if (error == SSL_ERROR_ZERO_RETURN && is_reading_ahead_) {
+      is_readable_ = true;
+      break;
+    }
     if (error != SSL_ERROR_WANT_WRITE) {
       is_output_broken_ = true;
       throw_tls_failure();
@@ -239,6 +250,12 @@ std::size_t SocketStream::read_available(std::span<char> buffer) {
     wait_for_event();
   }
   return 0;
+}
+
+std::size_t SocketStream::read_ahead(std::span<char> buffer) {
+  is_reading_ahead_ = true;
+  const absl::Cleanup end_read_ahead = [this] { is_reading_ahead_ = false; };
+  return read_available(buffer);
 }
 
 std::size_t SocketStream::write_available(std::string_view bytes) {

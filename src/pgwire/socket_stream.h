@@ -36,6 +36,7 @@ class SocketStream final : public ByteStream {
   SocketStream& operator=(const SocketStream&) = delete;
 
   std::size_t read_available(std::span<char> buffer) override;
+  std::size_t read_ahead(std::span<char> buffer) override;
   void wait_until_readable() override;
   void write_all(std::string_view bytes) override;
   void set_blocked_write_handler(const std::function<void()>& handler) override;
@@ -93,6 +94,7 @@ class SocketStream final : public ByteStream {
   int descriptor_;
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
+  bool is_reading_ahead_ = false;
   bool is_in_tls_handshake_ = false;
   bool has_run_tls_step_ = false;
   bool are_waits_aborted_ = false;

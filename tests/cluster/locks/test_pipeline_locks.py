@@ -1,8 +1,21 @@
 """A READ COMMITTED block requests the locks of a driver's batch together."""
 
+import socket
+
 import psycopg
 import pytest
+from lock_sessions import BEGIN
 from outcomes import SUCCESS, try_execute
+from wire_client import (
+    FLUSH,
+    SYNC,
+    WireClient,
+    make_bind,
+    make_execute,
+    make_parse,
+    make_query,
+    make_statement,
+)
 
 SCHEMA = """
     CREATE TABLE docks (id int PRIMARY KEY, n int DEFAULT 0 CHECK (n < 9), code int UNIQUE);
@@ -114,3 +127,28 @@ def test_concurrent_batches_lose_no_increment(sessions):
     for call in [sessions.submit_call(run_blocks, index) for index in range(4)]:
         call.result()
     assert sessions.fetch_rows("SELECT sum(n) FROM docks") == [(4 * 30 * 3,)]
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True], ids=["plain", "tls"])
+@pytest.mark.parametrize(
+    "ending",
+    [make_statement("COMMIT") + SYNC + FLUSH, SYNC + make_query("COMMIT")],
+    ids=["flush", "query"],
+)
+def test_half_close_does_not_discard_buffered_batch(sessions, ending, is_encrypted):
+    sessions.create_schema(SCHEMA)
+    open_client = WireClient.open_encrypted if is_encrypted else WireClient.open_authenticated
+    with open_client(sessions.nodes[0].get_connection_string()) as client:
+        client.exchange(make_query(BEGIN))
+        client.exchange(make_parse("INSERT INTO docks VALUES ($1, 0, $1)", "insert") + SYNC)
+        executions = (
+            make_bind(b"%d" % key, statement="insert") + make_execute() for key in range(11, 16)
+        )
+        # The end of the stream then arrives in the segment of the messages.
+        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        client.socket.sendall(b"".join(executions) + ending)
+        # SSLSocket.shutdown() would stop decrypting the replies.
+        socket.socket.shutdown(client.socket, socket.SHUT_WR)
+        replies = list(iter(client.read_message, "closed"))
+    assert any("COMMIT" in reply for reply in replies), replies
+    assert sessions.fetch_rows("SELECT count(*) FROM docks WHERE id > 10") == [(5,)]
