@@ -39,10 +39,18 @@ bool MovedRows::are_moves_logged(const Transaction& transaction) {
 
 void MovedRows::record_move(Transaction& transaction, std::string_view prefix,
                             std::string_view old_key, std::size_t earlier_count) {
-  if (earlier_count <= max_recorded_key_count && are_moves_logged(transaction)) {
-    transaction.append_log_record(LogRecordKind::key_change,
-                                  earlier_count < max_recorded_key_count ? old_key : prefix);
+  if (earlier_count > max_recorded_key_count || !are_moves_logged(transaction)) {
+    return;
   }
+  if (earlier_count < max_recorded_key_count) {
+    return transaction.append_log_record(LogRecordKind::key_change, old_key);
+  }
+  // This record covers the later rows of a batch too, so the replay of a row must not withdraw it.
+  std::optional<BatchRowScope> all_rows;
+  if (!transaction.is_direct()) {
+    all_rows.emplace(transaction.get_trace(), no_batch_row);
+  }
+  transaction.append_log_record(LogRecordKind::key_change, prefix);
 }
 
 void MovedRows::read_moves(const Transaction::State& state, SequenceNumber after,

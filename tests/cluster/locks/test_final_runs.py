@@ -313,3 +313,25 @@ def test_moved_row_is_found_after_its_old_key_has_changed_twice(sessions):
     first.execute("COMMIT")
     assert call.result().sqlstate == SUCCESS
     assert caller.execute("SELECT DISTINCT n FROM parcels").fetchall() == [(0,)]
+
+
+@pytest.mark.parametrize("replayed_id", [pytest.param(64, id="control"), 65])
+def test_moved_row_is_found_after_replay_of_other_batch_row(sessions, replayed_id):
+    """The 65th changed key logs the whole table, for the later rows too."""
+    sessions.create_schema(
+        """CREATE TABLE items (id int PRIMARY KEY, code int, n int);
+        INSERT INTO items SELECT id, id, 0 FROM generate_series(0, 2000) id"""
+    )
+    holder = sessions.begin_block(0, "SELECT FROM items WHERE id = 0 FOR UPDATE")
+    writer = sessions.begin_block(0, f"UPDATE items SET n = 5 WHERE id = {replayed_id}")
+    caller = sessions.begin_block(1)
+    routine = "DO 'BEGIN UPDATE items SET n = n + 1 WHERE code IN (0, 500); END'"
+    call = sessions.start_blocked_statement(caller, routine, holder)
+    batch = sessions.start_blocked_statement(
+        sessions.open_connection(0), "UPDATE items SET id = id + 100000 WHERE id > 0", writer
+    )
+    writer.execute("COMMIT")
+    assert batch.result().sqlstate == SUCCESS
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert fetch_value(caller, "SELECT n FROM items WHERE code = 500") == 1
