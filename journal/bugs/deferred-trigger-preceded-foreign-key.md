@@ -17,6 +17,8 @@ That is too much for an error in place of a commit whose rows satisfy the key. Q
 
 **Fix.** Nothing more is queued. A check that held can fail only if its parent is removed later, and that removal does queue a check. The write buffer knows when each child was last written, and a deferred trigger now records the position of its event. So before a trigger fires, each pending removal checks the children that were written since the previous trigger's event. PostgreSQL likewise checks only a row's last version, and none for a first update that keeps the reference. `SET CONSTRAINTS` records since when a constraint is deferred, because earlier writes were checked at once.
 
-**Cost.** One more search of the children for each deferred removal, only in a transaction with a deferred trigger. An update that moves a child's primary key counts as an insert, as it already did for other checks.
+**Cost.** One more search of the children for each deferred removal, only in a transaction with a deferred trigger.
+
+**Later differences.** Independent testing of 5,600 random blocks found two. An update of a child's primary key looked like an insert and gave a false 23503, so `MovedChildren` now keeps the runs of such writes. The other is a known issue: the removal of a parent without children queues no check, and so misses a later child. Queueing it has the memory cost above. Of 6,800 blocks after that change, 21 still differed: 18 for this reason, 2 with a missing 23503 after updates of a child that kept its reference, and 1 because a queued check reads a later version of its child.
 
 **Test.** `tests/cluster/routines/test_deferred_event_order.py`, which compares 1,200 generated transactions with PostgreSQL.

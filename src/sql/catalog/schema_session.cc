@@ -179,6 +179,19 @@ void ConstraintTiming::set_deferred(const Constraint& constraint, bool is_deferr
       .first->second.set_deferred(is_deferred, position);
 }
 
+void MovedChildren::add_move(WritePosition position) {
+  std::uint32_t first_position = position.write_count;
+  if (std::exchange(is_last_run_open_, true)) {
+    first_position = runs_.extract(std::prev(runs_.end())).mapped();
+  }
+  runs_.emplace(position.write_count, first_position);
+}
+
+bool MovedChildren::contains_write(WritePosition position) const {
+  const auto run = runs_.lower_bound(position.write_count);
+  return run != runs_.end() && run->second <= position.write_count;
+}
+
 void SchemaSession::defer_check(DeferredCheck check) {
   check.write_position = context_.transaction->get_write_position();
   deferred_checks_.push_back(std::move(check));
@@ -328,6 +341,7 @@ void SchemaSession::finish_rollback() {
     post_commit_tasks_ = TaskList();
   }
   sequence_reset_counts.clear();
+  moved_children.clear();
   has_put_type_or_role = false;
   savepoint_state.type_change_count = 0;
   savepoint_state.constraint_timing = {};

@@ -96,6 +96,21 @@ struct DeferredCheck {
   [[nodiscard]] bool is_pending() const { return !completion_position && firing_number == 0; }
 };
 
+// The writes of one deferrable foreign key's table that have changed the primary key of a committed
+// row and kept its reference. They look like inserts, but are not checked before a trigger.
+class MovedChildren {
+ public:
+  // Call one of these two for each insert and update of the table, in ascending order of position.
+  void add_move(WritePosition position);
+  void add_other_write() { is_last_run_open_ = false; }
+  [[nodiscard]] bool contains_write(WritePosition position) const;
+
+ private:
+  // By the position of the last of consecutive moves, that of the first.
+  std::map<std::uint32_t, std::uint32_t> runs_;
+  bool is_last_run_open_ = false;
+};
+
 struct RelationUse {
   Oid relation_oid = 0;
   // The statement then also uses the tables that foreign keys connect with it.
@@ -189,6 +204,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // By counter_id, for each sequence that the transaction has used: the count of setval calls that
   // its values must reflect.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> sequence_reset_counts;
+  // By the OID of the foreign key.
+  std::map<Oid, MovedChildren> moved_children;
   // What nextval() has returned in direct mode. A repetition of that work in the same transaction
   // gets these values again, so it leaves no gap.
   struct SequenceDraw {

@@ -376,7 +376,13 @@ void check_event(const ForeignKeyEvent& event, StatementContext& context) {
 // Whether the transaction's write at `position` of the row at `row_key`, which is now `row`, calls
 // for a check. In PostgreSQL, all do but a first update that keeps the reference.
 bool requires_check(const ForeignKey& foreign_key, std::string_view row_key, const Row& row,
-                    WritePosition position, const Transaction& transaction) {
+                    WritePosition position, const StatementContext& context) {
+  const auto& moved_children = SchemaSession::from_context(context).moved_children;
+  if (const auto moves = moved_children.find(foreign_key.constraint->oid);
+      moves != moved_children.end() && moves->second.contains_write(position)) {
+    return false;
+  }
+  const Transaction& transaction = *context.transaction;
   const std::shared_ptr<const Snapshot> snapshot = transaction.share_snapshot();
   std::string value;
   if (transaction.find_write_position(row_key, position) ||
@@ -416,7 +422,7 @@ std::optional<WritePosition> check_written_children(const ForeignKey& foreign_ke
     const auto position =
         transaction.find_write_position(row_key, transaction.get_write_position());
     if (position && position->write_count >= start.write_count &&
-        requires_check(foreign_key, row_key, row, *position, transaction)) {
+        requires_check(foreign_key, row_key, row, *position, context)) {
       if (position->write_count < end.write_count) {
         throw_missing_parent(foreign_key, row, context);
       }
@@ -778,6 +784,24 @@ std::optional<ForeignKeyEvent> make_child_event(const ForeignKey& foreign_key,
   return ForeignKeyEvent{.kind = EventKind::missing_parent,
                          .foreign_key = &foreign_key,
                          .child_row_key = std::string(change.new_row_key)};
+}
+
+void record_child_write(const ForeignKey& foreign_key, const RowChange& change,
+                        StatementContext& context) {
+  const Constraint& constraint = *foreign_key.constraint;
+  const Transaction& transaction = *context.transaction;
+  if (!constraint.is_deferrable || change.new_row.empty() || transaction.is_direct()) {
+    return;
+  }
+  MovedChildren& moves = SchemaSession::from_context(context).moved_children[constraint.oid];
+  if (!change.old_row.empty() && change.key_change == KeyChange::moved_committed_row &&
+      are_columns_equal(change.old_row, change.new_row, constraint.columns)) {
+    moves.add_move(
+        transaction.find_write_position(change.new_row_key, transaction.get_write_position())
+            .value());
+  } else {
+    moves.add_other_write();
+  }
 }
 
 std::optional<ForeignKeyEvent> make_parent_event(const ForeignKey& foreign_key,

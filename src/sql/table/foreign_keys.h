@@ -70,6 +70,10 @@ struct RowChange {
 [[nodiscard]] std::optional<ForeignKeyEvent> make_parent_event(const ForeignKey& foreign_key,
                                                                const RowChange& change);
 
+// See MovedChildren.
+void record_child_write(const ForeignKey& foreign_key, const RowChange& change,
+                        StatementContext& context);
+
 // Runs the referential actions, transitively, then the checks. Throws 23503, or defers the check to
 // the commit.
 void process_foreign_key_events(EventQueue& events, StatementModifications& statement,

@@ -392,6 +392,7 @@ void ModificationPipeline::queue_foreign_key_events(std::span<const Value> old_r
   for (const ForeignKey& foreign_key : plan_.outgoing_foreign_keys) {
     const bool may_remove_parent =
         std::ranges::count(statement_.changed_parent_oids, foreign_key.parent->oid) != 0;
+    record_child_write(foreign_key, change, context_);
     queue_event(make_child_event(foreign_key, change, may_remove_parent, *context_.transaction));
   }
 }

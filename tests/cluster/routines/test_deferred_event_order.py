@@ -35,6 +35,8 @@ STATEMENTS = [
     "UPDATE children SET parent = {}, note = 1 WHERE id = {}",
     "UPDATE children SET note = {} - 1 WHERE id = {}",
     "DELETE FROM children WHERE id = {} + 2",
+    "UPDATE children SET id = id + 10 WHERE id >= {}",
+    "UPDATE children SET id = id + 100, parent = {}",
     "INSERT INTO parents VALUES ({}) ON CONFLICT DO NOTHING",
     "INSERT INTO requests VALUES (2, {} = 1)",
     "SET CONSTRAINTS reference DEFERRED",
@@ -77,8 +79,32 @@ def get_sqlstate(connection, statements, level="SERIALIZABLE"):
         ([INSERT_CHILD, RESTORE_PARENT, DELETE_PARENT], "23503"),
         ([RESTORE_PARENT, INSERT_CHILD, DELETE_PARENT], "00000"),
         ([RESTORE_PARENT, DELETE_PARENT], "00000"),
+        (["UPDATE children SET id = id + 10", RESTORE_PARENT, DELETE_PARENT], "00000"),
+        pytest.param(
+            ["DELETE FROM children", DELETE_PARENT, RESTORE_PARENT, INSERT_CHILD],
+            "23503",
+            marks=pytest.mark.known_bug("the removal of a parent without children queues no check"),
+        ),
+        pytest.param(
+            [
+                "INSERT INTO children VALUES (3, 0, 5)",
+                RESTORE_PARENT,
+                "UPDATE children SET parent = 2 WHERE id = 3",
+                DELETE_PARENT,
+            ],
+            "00000",
+            marks=pytest.mark.known_bug("a queued check reads a later version of its child"),
+        ),
     ],
-    ids=["own_trigger", "later_trigger", "control_earlier_trigger", "control_committed_child"],
+    ids=[
+        "own_trigger",
+        "later_trigger",
+        "control_earlier_trigger",
+        "control_committed_child",
+        "moved_child",
+        "child_after_removal",
+        "child_updated_after_check",
+    ],
 )
 def test_commit_checks_child_before_later_trigger(connections, statements, expected_sqlstate):
     create_tables(connections)
