@@ -56,6 +56,8 @@ A changed primary key looks like a deletion. The first build skipped such a row,
 A `LEFT JOIN LATERAL` kept a partner that no longer matched its locked row, because the subquery's conditions are below the join. Of 16 shapes of joins, three differed from PostgreSQL 15 in
 a final run. The recheck now includes the conditions of a subquery without aggregates or limits, and PostgreSQL too keeps the partner from the others.
 
+The record for the whole table at first belonged to a batch's 65th row, whose replay withdrew it, and a statement then missed the later rows. It now belongs to no row.
+
 Independent testing (a model) found a lost row in the first build: `UPDATE t SET id = id + 1` gave a concurrently deleted key to another row, and then took
 the scan's old row at that key for its own write. The comparison now ignores the writes that follow the view.
 

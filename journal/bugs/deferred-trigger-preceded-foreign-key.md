@@ -19,6 +19,6 @@ That is too much for an error in place of a commit whose rows satisfy the key. Q
 
 **Cost.** One more search of the children for each deferred removal, only in a transaction with a deferred trigger.
 
-**Later differences.** Independent testing of 5,600 random blocks found two. An update of a child's primary key looked like an insert and gave a false 23503, so `MovedChildren` now keeps the runs of such writes. The other is a known issue: the removal of a parent without children queues no check, and so misses a later child. Queueing it has the memory cost above. Of 6,800 blocks after that change, 21 still differed: 18 for this reason, 2 with a missing 23503 after updates of a child that kept its reference, and 1 because a queued check reads a later version of its child.
+**Later differences.** Independent testing of 5,600 random blocks found two. An update of a child's primary key looked like an insert and gave a false 23503, so `MovedChildren` now keeps the runs of such writes. The other is a known issue: the removal of a parent without children queues no check, and so misses a later child. Queueing it has the memory cost above. Of 6,800 blocks after that change, the generator still reported 21: 18 for this reason, 2 with a missing 23503 after updates of a child that kept its reference, and 1 because a queued check reads a later version of its child.
 
 **Test.** `tests/cluster/routines/test_deferred_event_order.py`, which compares 1,200 generated transactions with PostgreSQL.

@@ -25,4 +25,12 @@
   two such commits do not exclude each other. A replay adds the rows that only it leaves unchanged, and `ReferenceLocks` requests them before a later lock. They count as releases,
   or an early grant would let the next holder miss the commit. Implicit transactions at `READ COMMITTED` use the list too, which saves their request before the commit and lets them be replayed.
 - **Cost:** A compiled request has no claim, so one that leaves a row unchanged runs again as an ordinary transaction. That was not measured.
+- **Faults of that fix,** found by independent testing:
+
+  | Symptom | Cause | Correction |
+  |---|---|---|
+  | A soft deletion beside `FOR KEY SHARE` wrote 6,108 log entries in 5 s, and ignored `lock_timeout` | The commit waited in the mode of the trigger's update, which that lock does not block | It waits in the stronger mode |
+  | An upsert of 500 rows starved beside 20 short blocks | Its turn had only the blocked row | The turn has all unchanged rows, also for a batch |
+  | An upsert of 50,000 rows waited, or got 40P01, for a row between its own | The claim has ranges beyond 16,384 rows | The origin keeps hashes of the rows, and cuts the other locked keys out of the ranges. A list of compatible requests would have needed a new field, and been wrong for a replay's rows |
+  | A skipped assignment to a unique key passed `FOR KEY SHARE` | Every skipped update had the weaker mode | The assigned columns choose it. A generated key column does not count |
 - **Tests:** `tests/cluster/locks/test_unchanged_row_locks.py`.

@@ -187,8 +187,7 @@ class CommitDriver {
       locks_.wait_for_grants();
     } else {
       locks_.get_implicit_locks().wait_for_write_lock(
-          action.key, staging_.has_value(), action.may_take_turn,
-          locks_.get_unchanged_rows().find_write_mode(action.key));
+          action.key, staging_.has_value(), action.may_take_turn, locks_.get_unchanged_rows());
     }
     // Any number of commits may have waited for one lock.
     if (staging_ && had_permit) {

@@ -257,18 +257,25 @@ class ModifyOperator final : public Operator {
     }
   }
 
+  static std::vector<ColumnIndex> list_assigned_columns(const ModifyAction& action) {
+    std::vector<ColumnIndex> columns;
+    for (std::size_t column = 0; column < action.values.size(); ++column) {
+      if (action.values[column] != nullptr) {
+        columns.push_back(static_cast<ColumnIndex>(column));
+      }
+    }
+    return columns;
+  }
+
   void begin_operations() {
     for (const CommandKind command :
          {CommandKind::insert, CommandKind::update, CommandKind::remove}) {
       bool is_used = false;
       std::vector<ColumnIndex> columns;
       const auto add_action = [&](const ModifyAction& action) {
-        is_used |= action.command == command;
-        for (ColumnIndex column = 0; action.command == command && column < action.values.size();
-             ++column) {
-          if (action.values[column] != nullptr) {
-            columns.push_back(column);
-          }
+        if (action.command == command) {
+          is_used = true;
+          std::ranges::copy(list_assigned_columns(action), std::back_inserter(columns));
         }
       };
       std::ranges::for_each(modify_.actions, add_action);
@@ -363,12 +370,12 @@ class ModifyOperator final : public Operator {
     // Before any condition of the statement or of a view reads the row.
     apply_policies(action);
     if (!test_conditions(modify_.conflict_view_conditions, frame)) {
-      pipeline_->retain_row(old_row_);
+      pipeline_->retain_row(old_row_, list_assigned_columns(action));
       throw SqlError(SqlState::object_not_in_prerequisite_state,
                      "conflicting row is not visible through view");
     }
     if (!is_applicable(action)) {
-      pipeline_->retain_row(old_row_);
+      pipeline_->retain_row(old_row_, list_assigned_columns(action));
       return false;
     }
     // The assignments read the new row as EXCLUDED, so it is replaced only after all of them.

@@ -82,12 +82,16 @@ ModificationPipeline::ModificationPipeline(const WritePlan& plan, StatementModif
 
 ModificationPipeline::~ModificationPipeline() = default;
 
-void ModificationPipeline::retain_row(std::span<const Value> row) {
+void ModificationPipeline::retain_row(std::span<const Value> row,
+                                      std::vector<ColumnIndex> assigned_columns) {
   if (router_ != nullptr) [[unlikely]] {
     const auto [pipeline, leaf_row] = router_->locate_row(row);
-    return pipeline.retain_row(leaf_row);
+    for (ColumnIndex& column : assigned_columns) {
+      column = map_column(*plan_.table, column, *pipeline.plan_.table);
+    }
+    return pipeline.retain_row(leaf_row, std::move(assigned_columns));
   }
-  writer_.retain_row(row);
+  writer_.retain_row(row, MutationKind::put, assigned_columns);
 }
 
 bool ModificationPipeline::is_modified_by_statement(std::span<const Value> row) {
@@ -142,7 +146,6 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
     require_current_row(old_row);
   }
   TransactionLocks& locks = context_.transaction->get_locks();
-  WriteDependencies* dependencies = old_row.empty() ? nullptr : locks.find_write_dependencies();
   const LockMode mode = new_row.empty() ? LockMode::exclusive : LockMode::share_row_exclusive;
   std::string key;
   if (!old_row.empty()) {
@@ -160,13 +163,8 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
   }
   // The trigger has decided on this version of the row.
   if (!old_row.empty()) {
-    writer_.retain_row(old_row);
-  }
-  if (mode == LockMode::exclusive) {
-    if (dependencies != nullptr) {
-      dependencies->require_lock(key, mode);
-    }
-    locks.record_unchanged_row(key, MutationKind::remove);
+    writer_.retain_row(old_row, new_row.empty() ? MutationKind::remove : MutationKind::put,
+                       updated_columns_);
   }
   return false;
 }

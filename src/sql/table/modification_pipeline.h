@@ -115,7 +115,7 @@ class ModificationPipeline {
   bool update_row(std::span<const Value> old_row, std::span<Value> new_row);
   bool delete_row(std::span<const Value> old_row);
   // For the conflicting row that ON CONFLICT DO UPDATE leaves unchanged.
-  void retain_row(std::span<const Value> row);
+  void retain_row(std::span<const Value> row, std::vector<ColumnIndex> assigned_columns);
 
   // True if this statement has inserted, updated or deleted the row with the clustered key of
   // `row`. ON CONFLICT DO UPDATE then raises 21000.

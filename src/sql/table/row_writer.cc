@@ -340,15 +340,27 @@ void RowWriter::record_move() {
                          old_row_key_, moved_row_count_++);
 }
 
-void RowWriter::retain_row(std::span<const Value> row) {
+void RowWriter::retain_row(std::span<const Value> row, MutationKind kind,
+                           std::span<const ColumnIndex> assigned_columns) {
+  const auto is_assigned = [&](const IndexKey& key) {
+    return std::ranges::count(assigned_columns, *key.column) != 0;
+  };
+  if (std::ranges::any_of(plan_->table->indexes, [&](const Index& index) {
+        return can_be_referenced(index) && std::ranges::any_of(index.keys, is_assigned);
+      })) {
+    kind = MutationKind::remove;
+  }
   encode_row_key(row_key_, *plan_->table, row);
   // A read, unlike certify_key(), also records the row's expiry.
   std::ignore = context_->transaction->contains(row_key_, constraint_read_mode);
   if (dependencies_ != nullptr) {
     dependencies_->add_unchanged_key(row_key_);
+    if (kind == MutationKind::remove) {
+      dependencies_->require_lock(row_key_, LockMode::exclusive);
+    }
   }
   // A direct transaction has no claim, so this ends its direct mode.
-  context_->transaction->get_locks().record_unchanged_row(row_key_, MutationKind::put);
+  context_->transaction->get_locks().record_unchanged_row(row_key_, kind);
 }
 
 bool RowWriter::is_modified_by_statement(std::span<const Value> row) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/mutation.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/context/statement_context.h"
 #include "sql/table/index_entry_search.h"
@@ -56,8 +57,10 @@ class RowWriter {
   void delete_row(std::span<const Value> old_row);
   // Call after delete_row() if that row leaves the table for another partition. See MovedRows.
   void record_move();
-  // Certifies or locks `row` as an update would.
-  void retain_row(std::span<const Value> row);
+  // Certifies or locks `row` as a write of `kind` would. An update that assigns a column of a key
+  // that could be referenced counts as a removal.
+  void retain_row(std::span<const Value> row, MutationKind kind,
+                  std::span<const ColumnIndex> assigned_columns);
   [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row);
 
   // Of the last insert or update.

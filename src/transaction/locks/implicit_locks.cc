@@ -208,69 +208,70 @@ void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration 
 // Usually the holder changes the key, and this transaction has lost anyway. So the first wait takes
 // no turn in the queue, which would cost everybody behind it a round trip.
 void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged, bool may_take_turn,
-                                        std::optional<LockMode> unchanged_row_mode) {
+                                        UnchangedRows& unchanged_rows) {
   const WriteBuffer& writes = transaction_.writes;
   was_blocked_ = true;
   write_turn_.reset();
-  const bool is_probe = !may_take_turn || requester_.get_session().blocked_commit_count_++ == 0;
-  const auto unless_probe = [is_probe](const auto& list_intervals) {
-    return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
-  };
-  if (unchanged_row_mode && !writes.contains_key(key)) {
-    request_turn(key, *unchanged_row_mode, unless_probe([&] {
-                   return is_staged ? std::vector<KeyInterval>()
-                                    : get_write_cover().get_intervals();
-                 }));
-    return;
+  const std::optional<LockMode> unchanged_row_mode = unchanged_rows.find_write_mode(key);
+  // The turn of a batch on the sequencer omits its unchanged rows.
+  const bool is_probe = !(may_take_turn || unchanged_row_mode) ||
+                        requester_.get_session().blocked_commit_count_++ == 0;
+  // The commit needs all of its rows at once, so a turn has all of them.
+  std::vector<KeyInterval> turn =
+      is_probe ? std::vector<KeyInterval>() : compute_turn_cover(unchanged_rows);
+  if (unchanged_row_mode && unchanged_rows.has_ranges()) {
+    unchanged_rows.exclude_other_keys(transaction_.services.lock_client.list_locks());
+    if (!unchanged_rows.find_write_mode(key)) {
+      return reserve_turn(std::move(turn));
+    }
   }
-  if (has_unlisted_rows()) {
+  if (is_staged || has_unlisted_rows()) {
+    // `key` may be any key of a holder within the cover, even one that does not conflict.
     const WriteConflicts conflicts = find_commit_conflicts(compute_commit_cover());
-    if (!is_probe) {
-      reserve_write_cover();
-    }
-    if (conflicts.blocked_key) {
-      request_turn(*conflicts.blocked_key, conflicts.blocked_mode, std::nullopt);
-    }
-    return;
-  }
-  std::string blocked_key(key);
-  bool is_write_blocked = is_staged || writes.find(key, writes.get_position()) != nullptr;
-  if (is_staged) {
-    const WriteConflicts conflicts = find_commit_conflicts(get_write_cover());
-    is_write_blocked = conflicts.blocked_key.has_value();
-    blocked_key = conflicts.blocked_key.value_or(blocked_key);
-  }
-  if (!is_write_blocked) {
-    std::vector<KeyInterval> references = list_references();
-    if (std::ranges::count(references, KeyInterval::from_read({.key = key})) != 0) {
-      request_turn(key, LockMode::row_share, unless_probe([&] { return references; }));
+    if (conflicts.blocked_key || unchanged_row_mode || !is_listed_reference(key)) {
+      reserve_turn(std::move(turn));
+      if (conflicts.blocked_key) {
+        request_turn(*conflicts.blocked_key, conflicts.blocked_mode, std::nullopt);
+      } else if (unchanged_row_mode) {
+        request_turn(key, *unchanged_row_mode, std::nullopt);
+      }
       return;
     }
   }
-  // A replay may remove a key that the first execution has not written.
-  const BufferedWrite* write = writes.find(blocked_key, writes.get_position());
-  const MutationKind kind =
-      write != nullptr && !rekeyed_rows_.get_uncertified_keys().contains(blocked_key)
-          ? write->mutation.kind
-          : MutationKind::remove;
-  const LockMode mode = get_write_lock_mode(kind);
-  const auto list_writes = [this] { return get_write_cover().get_intervals(); };
-  const bool is_turn_exact = !is_staged && std::ranges::all_of(get_write_cover().get_intervals(),
-                                                               &KeyInterval::is_single_key);
-  if (is_turn_exact) {
-    request_turn(blocked_key, mode, unless_probe(list_writes));
+  const BufferedWrite* write = is_staged ? nullptr : writes.find(key, writes.get_position());
+  if (write == nullptr && !unchanged_row_mode && is_listed_reference(key)) {
+    request_turn(key, LockMode::row_share,
+                 is_probe ? std::nullopt : std::optional(cover_rows(list_references())));
     return;
   }
-  if (!is_probe) {
-    reserve_write_cover();
+  // A replay may remove a key that the first execution has not written.
+  const bool is_removal =
+      unchanged_row_mode == LockMode::removal ||
+      rekeyed_rows_.get_uncertified_keys().contains(std::string(key)) ||
+      (write != nullptr ? write->mutation.kind != MutationKind::put : !unchanged_row_mode);
+  const LockMode mode = get_write_lock_mode(is_removal ? MutationKind::remove : MutationKind::put);
+  if (!is_probe && std::ranges::all_of(turn, &KeyInterval::is_single_key)) {
+    request_turn(key, mode, std::move(turn));
+    return;
   }
-  if (is_write_blocked || !is_staged) {
-    request_turn(blocked_key, mode, std::nullopt);
-  }
+  reserve_turn(std::move(turn));
+  request_turn(key, mode, std::nullopt);
 }
 
-void ImplicitLocks::reserve_write_cover() {
-  std::vector<KeyInterval> intervals = cover_rows(compute_commit_cover().get_intervals());
+bool ImplicitLocks::is_listed_reference(std::string_view key) const {
+  return !has_unlisted_rows() &&
+         std::ranges::count(list_references(), KeyInterval::from_read({.key = key})) != 0;
+}
+
+std::vector<KeyInterval> ImplicitLocks::compute_turn_cover(const UnchangedRows& unchanged_rows) {
+  std::vector<KeyInterval> intervals = compute_commit_cover().get_intervals();
+  for (const UnchangedRows::Row& row : unchanged_rows.get_rows()) {
+    intervals.push_back(row.keys);
+  }
+  return cover_rows(std::move(intervals));
+}
+
+void ImplicitLocks::reserve_turn(std::vector<KeyInterval> intervals) {
   if (intervals.empty() ||
       (cover_reservation_ && cover_reservation_->get_ticket().state <= LockState::granted)) {
     return;

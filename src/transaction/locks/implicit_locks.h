@@ -9,6 +9,7 @@
 #include "transaction/errors.h"
 #include "transaction/locks/lock_requester.h"
 #include "transaction/locks/referenced_rows.h"
+#include "transaction/locks/unchanged_rows.h"
 #include "transaction/locks/write_conflicts.h"
 
 namespace quorate {
@@ -40,9 +41,8 @@ class ImplicitLocks {
   // The same, before a cursor over `table` pins the snapshot.
   void observe_cursor(KeyRange table);
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
-  // `unchanged_row_mode` is UnchangedRows::find_write_mode() of `key`.
   void wait_for_write_lock(std::string_view key, bool is_staged, bool may_take_turn,
-                           std::optional<LockMode> unchanged_row_mode);
+                           UnchangedRows& unchanged_rows);
   // The commit waits for FOR UPDATE on these rows.
   [[nodiscard]] ReferencedRows& get_referenced_rows() { return referenced_rows_; }
   // The commit waits for FOR KEY SHARE on these rows, although it does not remove them: one of
@@ -98,6 +98,8 @@ class ImplicitLocks {
   [[nodiscard]] const KeyIntervalSet& get_write_cover();
   [[nodiscard]] KeyIntervalSet compute_write_cover() const;
   [[nodiscard]] std::vector<KeyInterval> list_references() const;
+  // Whether `key` is among those, and has_unlisted_rows() is false.
+  [[nodiscard]] bool is_listed_reference(std::string_view key) const;
   // Whether this node compares the references with the locks, because they are too many to send.
   [[nodiscard]] bool has_large_references() const;
   // The same for the references or the rekeyed rows.
@@ -108,9 +110,11 @@ class ImplicitLocks {
   // Waits for the holders of `key`, and with `intervals` also takes a turn on those.
   void request_turn(std::string_view key, LockMode mode,
                     std::optional<std::vector<KeyInterval>> intervals);
-  // Makes later requests within the commit cover queue behind this commit, without waiting for the
+  // The commit cover and `unchanged_rows`, in few enough intervals for one request.
+  [[nodiscard]] std::vector<KeyInterval> compute_turn_cover(const UnchangedRows& unchanged_rows);
+  // Makes later requests within `intervals` queue behind this commit, without waiting for the
   // earlier ones, which may be on rows that it does not write.
-  void reserve_write_cover();
+  void reserve_turn(std::vector<KeyInterval> intervals);
   void adopt_matching_history(KeyRange range);
   void adopt_own_history();
   void adopt_history(std::unique_ptr<ConflictHistory> history);

@@ -125,7 +125,7 @@ class TransactionLocks {
   void end_row_change() { changing_rows_.pop_back(); }
   // Call if there are no WriteDependencies and a write leaves the existing row `key` unchanged.
   void record_unchanged_row(std::string_view key, MutationKind kind);
-  [[nodiscard]] const UnchangedRows& get_unchanged_rows() const { return unchanged_rows_; }
+  [[nodiscard]] UnchangedRows& get_unchanged_rows() { return unchanged_rows_; }
   // Call before the statement fails or skips a row because `key` exists. If another block has
   // removed the key, a final run waits for it and returns true: the caller must then look again.
   [[nodiscard]] bool wait_for_key_removal(std::string_view key);
@@ -245,6 +245,7 @@ class TransactionLocks {
   [[nodiscard]] std::size_t get_memory_size() {
     return implicit_locks_.get_referenced_rows().get_memory_size() +
            implicit_locks_.get_rekeyed_rows().get_memory_size() +
+           unchanged_rows_.get_memory_size() +
            (write_dependencies_ ? write_dependencies_->get_memory_size() : 0);
   }
   // Call before the commit. Throws ConflictError if a key that was written without a lock has

@@ -2,13 +2,18 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <optional>
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/mutation.h"
-#include "locking/lock_request.h"
+#include "locking/lock_queues.h"
+#include "transaction/locks/referenced_rows.h"
 
 namespace quorate {
 
@@ -40,12 +45,29 @@ class UnchangedRows {
   // Appends the rows to LockClaim::unchanged_rows.
   void add_to_claim(std::optional<LockRequest>& claimed_rows) const;
 
+  [[nodiscard]] bool has_ranges() const { return merged_ != nullptr; }
+  // Makes find_write_mode() and add_to_claim() omit the keys of `locks` that only lie between the
+  // merged rows, up to a limit. Precondition: has_ranges().
+  void exclude_other_keys(std::span<const QueuedLock> locks);
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return merged_ ? merged_->rows.get_memory_size() : 0;
+  }
+
  private:
+  struct MergedRows {
+    ReferencedRows rows;
+    // None of them is among `rows`.
+    std::set<std::string, std::less<>> excluded_keys;
+    std::size_t excluded_key_size = 0;
+  };
+
   // A rollback then forgets all of these rows or none.
   void merge_rows();
 
   std::vector<Row> rows_;
   std::size_t key_size_ = 0;
+  // Null until merge_rows().
+  std::unique_ptr<MergedRows> merged_;
 };
 
 }  // namespace quorate

@@ -2,6 +2,7 @@
 
 import pytest
 from cluster import wait_until
+from lock_sessions import BEGIN
 from outcomes import SUCCESS, try_execute
 
 READ_COMMITTED = "SET default_transaction_isolation = 'read committed'"
@@ -196,3 +197,107 @@ def test_later_handler_does_not_catch_timeout_of_earlier_write(sessions, write, 
     holder.execute("COMMIT")
     assert call.result().sqlstate == SUCCESS
     assert sessions.fetch_rows("TABLE invoices") == [(1,)]
+
+
+SOFT_DELETE_SCHEMA = """
+    CREATE TABLE accounts (id int PRIMARY KEY, is_deleted boolean);
+    INSERT INTO accounts VALUES (1, false), (2, false);
+    CREATE TABLE payments (account int REFERENCES accounts);
+    CREATE TABLE notes (content text);
+    CREATE FUNCTION mark_deleted() RETURNS trigger LANGUAGE plpgsql
+      AS 'BEGIN UPDATE accounts SET is_deleted = true WHERE id = OLD.id; RETURN NULL; END';
+    CREATE TRIGGER mark_deleted BEFORE DELETE ON accounts
+      FOR EACH ROW EXECUTE FUNCTION mark_deleted()"""
+STAGED_INSERT = "INSERT INTO notes SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n"
+
+
+@pytest.mark.parametrize("other_write", ["", STAGED_INSERT], ids=["small", "staged"])
+def test_soft_deletion_waits_for_key_share(sessions, other_write):
+    sessions.create_schema(SOFT_DELETE_SCHEMA)
+    sessions.begin_block(0, "INSERT INTO payments VALUES (1)")
+    caller = sessions.open_connection(1, "SET lock_timeout = '1s'")
+    statements = f"DELETE FROM accounts WHERE id = 1; {other_write}"
+    assert try_execute(caller, statements).sqlstate == "55P03"
+
+
+def test_deadlock_with_soft_deletion_is_detected(sessions):
+    sessions.create_schema(SOFT_DELETE_SCHEMA)
+    holder = sessions.begin_block(0, "INSERT INTO payments VALUES (1)")
+    lock = "SELECT FROM accounts WHERE id = 2 FOR UPDATE"
+    caller = sessions.open_connection(1, f"BEGIN; {lock}; DELETE FROM accounts WHERE id = 1")
+    call = sessions.start_blocked_statement(caller, "COMMIT", holder)
+    assert try_execute(holder, lock).sqlstate == "40P01"
+    assert call.result().sqlstate == SUCCESS
+
+
+KEYED_TABLES = {
+    "plain": "CREATE TABLE codes (id int PRIMARY KEY, code int, n int, UNIQUE (code, id))",
+    "partitioned": """
+        CREATE TABLE codes (id int PRIMARY KEY, code int, n int, UNIQUE (code, id))
+          PARTITION BY LIST (id);
+        CREATE TABLE first_codes (n int, id int NOT NULL, code int);
+        ALTER TABLE codes ATTACH PARTITION first_codes FOR VALUES IN (1)""",
+}
+
+
+@pytest.mark.parametrize("table", KEYED_TABLES)
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO codes VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET {} = 2 WHERE false",
+        "UPDATE codes SET {} = 2",
+    ],
+    ids=["upsert", "update"],
+)
+def test_omitted_assignment_of_unique_key_waits_for_key_share(sessions, write, table):
+    sessions.create_schema(
+        f"""{SCHEMA} {KEYED_TABLES[table]}; INSERT INTO codes VALUES (1, 1, 0);
+        CREATE TRIGGER skip_row BEFORE UPDATE ON codes FOR EACH ROW EXECUTE FUNCTION skip_row()"""
+    )
+    sessions.begin_block(0, "SELECT FROM codes FOR KEY SHARE")
+    for start in ["BEGIN", BEGIN, f"{BEGIN}; SET quorate.force_retry = final_run"]:
+        for column, expected_sqlstate in [("n", SUCCESS), ("code", "55P03")]:
+            timeout = "0" if expected_sqlstate == SUCCESS else "50ms"
+            caller = sessions.open_connection(1, f"{start}; SET lock_timeout = '{timeout}'")
+            outcome = try_execute(caller, f"{write.format(column)}; {ISSUE_INVOICE}; COMMIT")
+            assert outcome.sqlstate == expected_sqlstate, f"{start=} {column=}"
+
+
+@pytest.mark.parametrize("row_count", [500, 20000], ids=["keys", "ranges"])
+def test_later_holders_of_unchanged_rows_do_not_starve_commit(sessions, row_count):
+    """A later request for any of the rows queues behind the turn of the commit."""
+    sessions.create_schema(
+        f"""CREATE TABLE items (id int PRIMARY KEY, n int);
+        INSERT INTO items SELECT generate_series(0, {row_count}), 0"""
+    )
+    upsert = f"""INSERT INTO items SELECT generate_series(0, {row_count}), 0
+        ON CONFLICT (id) DO UPDATE SET n = 1 WHERE items.id = 0"""
+    lock = "SELECT FROM items WHERE id = {} FOR UPDATE"
+    holder = sessions.begin_block(0, lock.format(1))
+    caller = sessions.open_connection(1)
+    call = sessions.start_blocked_statement(caller, upsert, holder)
+    # The first wait takes no turn.
+    second_holder = sessions.begin_block(0, lock.format(2))
+    holder.execute("COMMIT")
+    sessions.wait_until_blocked(call, caller, second_holder)
+    third_holder = sessions.begin_block(0)
+    third_call = sessions.start_blocked_statement(third_holder, lock.format(3), caller)
+    second_holder.execute("COMMIT")
+    assert third_call.result().sqlstate == SUCCESS
+    third_holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize("staged_write", ["", STAGED_INSERT], ids=["small", "staged"])
+def test_commit_waits_only_for_unchanged_rows_within_ranges(sessions, staged_write):
+    sessions.create_schema(
+        """CREATE TABLE items (id int PRIMARY KEY, n int); CREATE TABLE notes (content text);
+        INSERT INTO items SELECT generate_series(0, 40000), 0"""
+    )
+    statements = f"""INSERT INTO items SELECT generate_series(0, 40000, 2), 0
+        ON CONFLICT (id) DO UPDATE SET n = 1 WHERE items.id = 0; {staged_write}"""
+    sessions.begin_block(0, "UPDATE items SET n = 1 WHERE id < 6000 AND id % 2 = 1")
+    holder = sessions.begin_block(0, "SELECT FROM items WHERE id = 4000 FOR UPDATE")
+    call = sessions.start_blocked_statement(sessions.open_connection(1), statements, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
