@@ -106,6 +106,15 @@ void warn_about_differences(const Configuration& configuration, const NodeStatus
 }
 
 // Waits for as long as the node computes. It may be silent, or not have begun, for a limited time.
+// A node takes part in a comparison only if it is synced.
+void wait_for_starting_nodes(ClusterClient& client) {
+  wait_until(15s, [&] {
+    return std::ranges::all_of(client.fetch_all_statuses(), [](const NodeStatus& status) {
+      return status["state"] == "synced" || status.contains("error");
+    });
+  });
+}
+
 absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const std::string& name,
                                                  std::uint64_t comparison_id) {
   absl::StatusOr<std::optional<ChecksumResult>> result;
@@ -121,6 +130,27 @@ absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const st
   }
   return (*result)->error.empty() ? absl::StatusOr<ChecksumResult>(**result)
                                   : absl::DataLossError((*result)->error);
+}
+
+// The nodes of the cluster that `status` describes. One that the file lacks gets its stored
+// address.
+Configuration make_cluster_configuration(const Configuration& file, const NodeStatus& status) {
+  Configuration configuration = file;
+  configuration.nodes.clear();
+  for (const std::string_view key : {"nodes", "replicas"}) {
+    for (const NodeStatus& node : status.value(key, NodeStatus::array())) {
+      const std::string name = node["name"];
+      const auto listed = std::ranges::find(file.nodes, name, &NodeConfiguration::name);
+      configuration.nodes.push_back(
+          listed != file.nodes.end()
+              ? *listed
+              : NodeConfiguration{.name = name,
+                                  .is_replica = key == "replicas",
+                                  .peer_address = require_value(
+                                      parse_host_and_port(node.value("peer_address", "")))});
+    }
+  }
+  return configuration;
 }
 
 // The node creates a cluster of the nodes in its own file, and checks only that those are empty.
@@ -335,30 +365,30 @@ bool print_status(const Configuration& configuration, bool is_json) {
 }
 
 bool verify_cluster(const Configuration& configuration) {
-  ClusterClient client(configuration);
-  // A node takes part only if it is synced, so one that has just started gets a moment.
-  wait_until(15s, [&] {
-    return std::ranges::all_of(client.fetch_all_statuses(), [](const NodeStatus& status) {
-      return status["state"] == "synced" || status.contains("error");
-    });
-  });
-  const NodeStatus origin = client.find_synced_node();
+  ClusterClient file_client(configuration);
+  wait_for_starting_nodes(file_client);
+  const NodeStatus origin = file_client.find_synced_node();
+  const Configuration cluster = make_cluster_configuration(configuration, origin);
+  ClusterClient client(cluster);
+  if (std::ranges::any_of(cluster.nodes, [&](const NodeConfiguration& node) {
+        return std::ranges::count(configuration.nodes, node.name, &NodeConfiguration::name) == 0;
+      })) {
+    wait_for_starting_nodes(client);
+  }
   const std::uint64_t comparison_id = generate_random_id();
   require_ok(client.call_node(origin["name"], StartVerifyRequest{comparison_id}).status());
 
   // All nodes are polled at once, because a diverged one soon restarts and forgets its result.
   std::vector<std::future<absl::StatusOr<ChecksumResult>>> futures;
-  std::vector<std::string> names;
-  for (const char* key : {"nodes", "replicas"}) {
-    for (const NodeStatus& node : origin.value(key, NodeStatus::array())) {
-      futures.push_back(std::async(std::launch::async, wait_for_checksum, std::ref(client),
-                                   names.emplace_back(node["name"]), comparison_id));
-    }
+  futures.reserve(cluster.nodes.size());
+  for (const NodeConfiguration& node : cluster.nodes) {
+    futures.push_back(std::async(std::launch::async, wait_for_checksum, std::ref(client), node.name,
+                                 comparison_id));
   }
   Table rows = {{"NAME", "SEQUENCE NUMBER", "KEYS", "CHECKSUM"}};
   std::vector<ChecksumResult> results;
   for (std::size_t index = 0; index < futures.size(); ++index) {
-    const std::string& name = names[index];
+    const std::string& name = cluster.nodes[index].name;
     if (const absl::StatusOr<ChecksumResult> result = futures[index].get(); result.ok()) {
       results.push_back(*result);
       rows.push_back({name, fmt::to_string(result->sequence_number.value),

@@ -161,6 +161,19 @@ def test_status_metrics_and_verify_cover_replicas(hub_cluster: Cluster) -> None:
     )
 
 
+def test_verify_covers_replica_that_the_file_lacks(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    replicas = start_with_replicas(cluster, ["hub"])
+    cluster.replicas = []
+    cluster.write_configuration()
+    cluster.replicas = replicas
+    assert "All 2 nodes agree" in cluster.run_command("verify").stdout
+    replicas[0].kill_process()
+    result = cluster.run_command("verify", check=False)
+    assert result.returncode != 0
+    assert "Only 1 of 2 nodes have a checksum" in result.stdout
+
+
 def test_backup_and_archive_from_replica_restore(
     create_cluster: ClusterFactory, tmp_path: Path
 ) -> None:
