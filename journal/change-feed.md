@@ -68,6 +68,9 @@ evicted the fragments of the next commit, while `wal_status` still said `reserve
 Reading the log from the restart position, as PostgreSQL does, would make each confirmation of a lagging consumer read its backlog again. The rows expire after a year: removing
 those that all slots have passed would race with the creation of a slot. `safe_wal_size` also assumed entries of equal size, and showed 505 of 512 MiB just before a loss. It now uses the eviction's count.
 
+The same loss returned after a node died inside a staged commit. Its fragments stay for an hour and look like an open transaction, so the restart position stood still until it exceeded the limit.
+Eviction now also keeps, where they fit, the position that `safe_wal_size` counts from and that of each open stage. Discarding the fragments of an ended process would also free the log sooner; that is not built.
+
 The sender read statuses only between commits. pgJDBC blocks in its write of a status, so both sides stopped within a large transaction, and a paused consumer never timed out.
 A blocked write now reads them.
 

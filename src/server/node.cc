@@ -443,16 +443,8 @@ sql::LogStatus Node::get_log_status() const {
 // Eviction begins before the node is synced, so this uses neither a transaction nor the replica.
 std::vector<SequenceNumber> Node::list_slot_positions() const {
   const Storage& storage = data_directory_.get_storage();
-  std::vector<SequenceNumber> positions;
-  for (const sql::ReplicationSlot& slot : sql::read_slots(*storage.get_snapshot())) {
-    // A temporary slot's row outlasts a session whose node has failed.
-    if (!slot.is_temporary &&
-        slot.history_id == get_history_id(decode_applied_view(storage.get_applied_state()))) {
-      // restart_entry is only a lower bound, so the slot may continue without it.
-      positions.insert(positions.end(), {slot.restart_entry, slot.confirmed_entry});
-    }
-  }
-  return positions;
+  return sql::list_retention_positions(
+      *storage.get_snapshot(), get_history_id(decode_applied_view(storage.get_applied_state())));
 }
 
 NodeReport Node::collect_report() const {

@@ -26,21 +26,74 @@ void validate_slot_name(std::string_view name) {
   }
 }
 
-}  // namespace
+struct VersionedKey {
+  std::string key;
+  SequenceNumber sequence_number;
+};
 
-// A staged commit sends its rows before its change records, so its first fragment precedes them.
-SequenceNumber find_restart_entry(Transaction& transaction) {
-  SequenceNumber entry = transaction.get_snapshot_sequence_number();
+std::optional<VersionedKey> find_first_key(Transaction& transaction, KeyRange range) {
+  Cursor cursor = transaction.scan(range, ScanDirection::forward, {ReadIntent::uncertified});
+  if (!cursor.next()) {
+    return std::nullopt;
+  }
+  return VersionedKey{std::string(cursor.get_key()), cursor.get_sequence_number()};
+}
+
+std::optional<VersionedKey> find_first_key(const Snapshot& snapshot, KeyRange range) {
+  const auto rows = snapshot.scan(range, ScanDirection::forward);
+  const StoredRow* row = rows->read_next();
+  if (row == nullptr) {
+    return std::nullopt;
+  }
+  return VersionedKey{std::string(row->key), row->version.sequence_number};
+}
+
+// For each staged commit without an outcome, the entry before its first fragment. It sends its rows
+// before its change records, so that precedes them. `source` is a Transaction or a Snapshot.
+std::vector<SequenceNumber> list_open_stage_positions(auto& source) {
   // fragment_key_prefix and the 16 digits of a stage_id.
   constexpr std::size_t stage_prefix_size = 17;
-  for (std::string begin(1, fragment_key_prefix);;) {
-    Cursor cursor = transaction.scan({begin}, ScanDirection::forward, {ReadIntent::uncertified});
-    if (!cursor.next()) {
-      return entry;
-    }
-    entry = std::min(entry, cursor.get_sequence_number() - 1);
-    begin = get_prefix_end(cursor.get_key().substr(0, stage_prefix_size));
+  std::vector<SequenceNumber> positions;
+  std::string begin(1, fragment_key_prefix);
+  while (const std::optional<VersionedKey> fragment = find_first_key(source, {begin})) {
+    positions.push_back(fragment->sequence_number - 1);
+    begin = get_prefix_end(fragment->key.substr(0, stage_prefix_size));
   }
+  return positions;
+}
+
+SequenceNumber find_required_position_in(auto& source, const ReplicationSlot& slot) {
+  std::string begin = make_staged_change_key(slot.restart_entry);
+  const std::string end = make_staged_change_key(slot.confirmed_entry + 1);
+  while (const std::optional<VersionedKey> commit =
+             find_first_key(source, {begin, std::max(begin, end)})) {
+    if (commit->sequence_number > slot.confirmed_entry) {
+      return read_staged_change_entry(commit->key) - 1;
+    }
+    begin = commit->key + '\0';
+  }
+  return slot.confirmed_entry;
+}
+
+// Omits those that a damaged storage cannot read.
+std::vector<ReplicationSlot> read_slots(const Snapshot& snapshot) {
+  std::vector<ReplicationSlot> slots;
+  const auto rows =
+      snapshot.scan({slot_key_prefix, get_prefix_end(slot_key_prefix)}, ScanDirection::forward);
+  while (const StoredRow* row = rows->read_next()) {
+    slots.push_back(decode<ReplicationSlot>(row->value));
+  }
+  return slots;
+}
+
+}  // namespace
+
+SequenceNumber find_restart_entry(Transaction& transaction) {
+  SequenceNumber entry = transaction.get_snapshot_sequence_number();
+  for (const SequenceNumber position : list_open_stage_positions(transaction)) {
+    entry = std::min(entry, position);
+  }
+  return entry;
 }
 
 std::vector<ReplicationSlot> read_slots(Transaction& transaction) {
@@ -49,16 +102,6 @@ std::vector<ReplicationSlot> read_slots(Transaction& transaction) {
                                                {ReadIntent::uncertified});
        cursor.next();) {
     slots.push_back(decode<ReplicationSlot>(cursor.get_value()));
-  }
-  return slots;
-}
-
-std::vector<ReplicationSlot> read_slots(const Snapshot& snapshot) {
-  std::vector<ReplicationSlot> slots;
-  const auto rows =
-      snapshot.scan({slot_key_prefix, get_prefix_end(slot_key_prefix)}, ScanDirection::forward);
-  while (const StoredRow* row = rows->read_next()) {
-    slots.push_back(decode<ReplicationSlot>(row->value));
   }
   return slots;
 }
@@ -83,16 +126,31 @@ std::map<std::string, std::int32_t> list_slot_users(TransactionManager& manager,
 }
 
 SequenceNumber find_required_position(Transaction& transaction, const ReplicationSlot& slot) {
-  const std::string begin = make_staged_change_key(slot.restart_entry);
-  const std::string end = make_staged_change_key(slot.confirmed_entry + 1);
-  for (Cursor cursor = transaction.scan({begin, std::max(begin, end)}, ScanDirection::forward,
-                                        {ReadIntent::uncertified});
-       cursor.next();) {
-    if (cursor.get_sequence_number() > slot.confirmed_entry) {
-      return read_staged_change_entry(cursor.get_key()) - 1;
+  return find_required_position_in(transaction, slot);
+}
+
+std::vector<SequenceNumber> list_retention_positions(const Snapshot& snapshot,
+                                                     std::uint64_t history_id) {
+  std::vector<SequenceNumber> positions;
+  std::optional<std::vector<SequenceNumber>> stage_positions;
+  for (const ReplicationSlot& slot : read_slots(snapshot)) {
+    // A temporary slot's row outlasts a session whose node has failed.
+    if (slot.is_temporary || slot.history_id != history_id) {
+      continue;
     }
+    positions.push_back(slot.confirmed_entry);
+    if (slot.restart_entry >= slot.confirmed_entry) {
+      continue;
+    }
+    positions.insert(positions.end(),
+                     {slot.restart_entry, find_required_position_in(snapshot, slot)});
+    if (!stage_positions) {
+      stage_positions = list_open_stage_positions(snapshot);
+    }
+    std::ranges::copy_if(*stage_positions, std::back_inserter(positions),
+                         [&](SequenceNumber position) { return position > slot.restart_entry; });
   }
-  return slot.confirmed_entry;
+  return positions;
 }
 
 AcquiredSlot::AcquiredSlot(TransactionManager& manager, std::string_view name,

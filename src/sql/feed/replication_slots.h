@@ -40,8 +40,6 @@ struct ReplicationSlot {
 
 // Includes temporary slots whose sessions have ended.
 [[nodiscard]] std::vector<ReplicationSlot> read_slots(Transaction& transaction);
-// Blocks. Omits those that a damaged storage cannot read.
-[[nodiscard]] std::vector<ReplicationSlot> read_slots(const Snapshot& snapshot);
 // One slot, as a certified read.
 [[nodiscard]] std::optional<ReplicationSlot> read_slot(Transaction& transaction,
                                                        std::string_view name);
@@ -52,6 +50,10 @@ struct ReplicationSlot {
 // the transactions that have not committed in the snapshot of `transaction`.
 [[nodiscard]] SequenceNumber find_required_position(Transaction& transaction,
                                                     const ReplicationSlot& slot);
+// The positions after which the slots of history_id may need the log. A slot has several, because
+// one that exceeds the retention may belong to a staged commit whose node has failed. Blocks.
+[[nodiscard]] std::vector<SequenceNumber> list_retention_positions(const Snapshot& snapshot,
+                                                                   std::uint64_t history_id);
 
 // A slot that no other session of the cluster can use. Its changes are transactions of their own.
 // Methods wait, and throw SqlError. Not thread-safe.

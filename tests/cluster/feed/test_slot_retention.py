@@ -122,6 +122,24 @@ def test_lagging_slot_needs_only_the_changes_of_its_next_commit(create_cluster):
 
 
 @pytest.mark.resource_intensive
+def test_slot_outlasts_the_fragments_of_a_failed_commit(create_cluster):
+    cluster, node = start_node_with_slot(create_cluster, "300MiB")
+    insertion = "INSERT INTO padding SELECT repeat('x', 999)::bytea FROM generate_series(1, 300000)"
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(node.execute_sql, insertion)
+        wait_until(lambda: node.get_status()["log_byte_count"] > MEBIBYTE, "fragments are logged")
+        node.kill_process()
+    cluster.start_nodes()
+    assert node.execute_sql("SELECT count(*) FROM padding") == [(1,)]
+    append_log(cluster, node, 132 * MEBIBYTE)
+    node.execute_sql("SELECT pg_replication_slot_advance('slot', pg_current_wal_lsn())")
+    commit_large_transaction(node, confirms_meanwhile=False)
+    append_log(cluster, node, 100 * MEBIBYTE)
+    wait_until(lambda: get_first_retained_entry(node) > 1, "the failed commit's log is evicted")
+    assert len(consume_keys(node, "slot")) == LARGE_ROW_COUNT
+
+
+@pytest.mark.resource_intensive
 def test_safe_size_counts_bytes_and_not_entries(create_cluster):
     cluster, node = start_node(create_cluster, "200MiB")
     node.execute_sql(
