@@ -111,8 +111,12 @@ void apply_replica_change(ClusterClient& client, const ChangeReplicaRequest& req
 
 void add_replica(const Configuration& configuration, const NodeDescriptor& descriptor) {
   ClusterClient client(configuration);
-  const auto fetch_replica_status = [&] {
-    NodeStatus status = client.fetch_status(descriptor.name);
+  const auto fetch_replica_status = [&](Duration start_timeout) {
+    NodeStatus status;
+    wait_until(start_timeout, [&] {
+      status = client.fetch_status(descriptor.name);
+      return !status.contains("error");
+    });
     if (status.contains("error")) {
       throw OperationError("{}; start it and repeat this command", status.value("error", ""));
     }
@@ -125,11 +129,12 @@ void add_replica(const Configuration& configuration, const NodeDescriptor& descr
     }
     return status;
   };
-  fetch_replica_status();
+  fetch_replica_status(Duration::zero());
   apply_replica_change(client, make_registration(configuration, descriptor.name));
   fmt::print("Added replica {} to cluster {}; waiting for it to catch up\n", descriptor.name,
              configuration.cluster_name);
-  wait_until(Duration::max(), [&] { return fetch_replica_status()["state"] == "synced"; });
+  // A running replica restarts if it gets another index than before its removal.
+  wait_until(Duration::max(), [&] { return fetch_replica_status(60s)["state"] == "synced"; });
   fmt::print("Replica {} is synced\n", descriptor.name);
 }
 

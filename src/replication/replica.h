@@ -76,6 +76,10 @@ struct ReplicaHooks {
   // synced quorum. Stop the replica, call Storage::discard_all() and open a new replica, which
   // keeps its log and resumes the transfer. Invoked on the protocol thread, repeatedly.
   absl::AnyInvocable<void()> request_data_discard;
+  // A TreeReplica's index or the cluster's history has changed since it first served clients, whose
+  // process and transaction identifiers depend on both. It stays non_primary: stop it and open a
+  // new replica. Invoked on the protocol thread, once.
+  absl::AnyInvocable<void()> request_restart;
   // Invoked on the protocol thread: every few ticks while the node is synced, and once afterwards.
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load;
   // Invoked on the protocol thread for a peer's send_direct_message(). May throw DecodeError.

@@ -225,6 +225,10 @@ void Node::open_replica() {
       request_restart_();
     }
   };
+  hooks.request_restart = [this] {
+    has_identity_changed_ = true;
+    request_restart_();
+  };
   hooks.handle_cluster_load = [this](ClusterLoad load) {
     transaction_manager_->get_admission_queue().set_cluster_load(std::move(load));
   };
@@ -350,8 +354,8 @@ absl::Status Node::set_drained(bool is_drained) {
 }
 
 void Node::drain_and_leave() {
-  // A diverged or damaged node leaves first, so that it answers nothing more.
-  if (has_diverged_ || is_damaged_) {
+  // Such a node leaves first, so that it answers nothing more.
+  if (has_diverged_ || is_damaged_ || has_identity_changed_) {
     drain_controller_->begin_immediate_shutdown();
   } else {
     drain_controller_->add_trigger(DrainTrigger::shutdown);

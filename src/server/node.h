@@ -69,6 +69,7 @@ class Node {
   std::atomic<bool> has_diverged_ = false;
   std::atomic<bool> is_damaged_ = false;
   std::atomic<bool> must_discard_data_ = false;
+  std::atomic<bool> has_identity_changed_ = false;
 
   // Members depend only on those above them.
   BootClock clock_;

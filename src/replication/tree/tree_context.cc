@@ -50,7 +50,8 @@ void TreeContext::read_registry_if_due() {
       [&storage = parts_.storage, version = registry_version_] {
         return read_changed_registry(storage, version);
       },
-      [this](std::optional<StoredRegistry> stored) {
+      [this, read_time = parts_.thread.current_time](std::optional<StoredRegistry> stored) {
+        last_read_time_ = read_time;
         next_read_time_ = parts_.thread.current_time + registry_read_interval;
         if (!stored) {
           return;
@@ -62,6 +63,17 @@ void TreeContext::read_registry_if_due() {
           replicas_[make_node_id(replica.descriptor.name)] = &replica;
         }
       });
+}
+
+bool TreeContext::refresh_registry(MonotonicTime min_read_time) {
+  if (last_read_time_ >= min_read_time) {
+    return true;
+  }
+  if (next_read_time_ != MonotonicTime::max()) {
+    next_read_time_ = parts_.thread.current_time;
+    read_registry_if_due();
+  }
+  return false;
 }
 
 const RegisteredReplica* TreeContext::find_registered_replica(NodeId node) const {

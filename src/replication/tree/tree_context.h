@@ -27,6 +27,8 @@ class TreeContext final : public TransferContext {
   explicit TreeContext(const Dependencies& dependencies);
 
   void read_registry_if_due();
+  // Returns whether a read that began at or after min_read_time has ended. Otherwise starts one.
+  [[nodiscard]] bool refresh_registry(MonotonicTime min_read_time);
   // Null before the first read. Replaced only when the registry changes.
   [[nodiscard]] const std::shared_ptr<const ReplicaRegistry>& get_registry() const {
     return registry_;
@@ -72,7 +74,10 @@ class TreeContext final : public TransferContext {
   std::optional<SequenceNumber> registry_version_;
   // Points into registry_.
   std::map<NodeId, const RegisteredReplica*> replicas_;
+  // The maximum while a read is in progress.
   MonotonicTime next_read_time_;
+  // When the last completed read began.
+  MonotonicTime last_read_time_ = MonotonicTime::min();
   std::map<NodeId, TransferPeer> children_;
   // By index: when a sequencer last listed the replica.
   std::map<std::uint8_t, MonotonicTime> connection_times_;

@@ -28,6 +28,14 @@ absl::Status make_not_voter_error() {
   return absl::FailedPreconditionError(R"(the node has kind = "replica"; use a voter)");
 }
 
+// What the identifiers of a replica's sessions and transactions depend on.
+struct ServingIdentity {
+  std::uint8_t index = 0;
+  Epoch history_epoch;
+
+  bool operator==(const ServingIdentity&) const = default;
+};
+
 // Like a Voter, it handles events on the protocol thread, and takes one step after a burst of them.
 class TreeReplica final : public Replica {
  public:
@@ -361,7 +369,8 @@ class TreeReplica final : public Replica {
   [[nodiscard]] NodeState compute_state() const {
     const MonotonicTime current_time = thread_.current_time;
     // Only this state ends the locks of its sessions.
-    if (is_writable() && has_served_clients_ && current_time > gateway_.get_lease_end()) {
+    if (needs_restart_ ||
+        (is_writable() && served_identity_ && current_time > gateway_.get_lease_end())) {
       return NodeState::non_primary;
     }
     if (follower_.is_receiving_snapshot() && log_.has_live_sequencer()) {
@@ -394,7 +403,7 @@ class TreeReplica final : public Replica {
     }
     kind_ = registered->is_read_only ? NodeKind::read_only_replica : NodeKind::replica;
     // The sequencer will end this node's locks, so its sessions give them up.
-    if (registered->is_read_only && has_served_clients_) {
+    if (registered->is_read_only && served_identity_) {
       set_state(NodeState::non_primary);
       origin_.abandon_submissions(OutcomeKind::not_primary);
     } else if (state_ == NodeState::synced) {
@@ -403,8 +412,53 @@ class TreeReplica final : public Replica {
     }
   }
 
+  // Nullopt while the node is not registered.
+  [[nodiscard]] std::optional<ServingIdentity> find_identity() const {
+    const RegisteredReplica* registered =
+        context_.find_registered_replica(log_.get_identity().node);
+    if (registered == nullptr) {
+      return std::nullopt;
+    }
+    return ServingIdentity{registered->index, log_.get_log().get_latest_view().history_epoch};
+  }
+
+  void request_restart_if_identity_changed() {
+    if (!served_identity_ || needs_restart_) {
+      return;
+    }
+    const std::optional<ServingIdentity> identity = find_identity();
+    if (!identity || identity == served_identity_) {
+      return;
+    }
+    spdlog::warn(
+        "restarting, because the replica's index or the cluster's history has changed: index={} "
+        "previous_index={} history_epoch={} previous_history_epoch={}",
+        identity->index, served_identity_->index, identity->history_epoch.value,
+        served_identity_->history_epoch.value);
+    needs_restart_ = true;
+    if (hooks_.request_restart) {
+      hooks_.request_restart();
+    }
+  }
+
+  // The entries that the node has missed may have changed its registration. So after a start or
+  // non_primary, it becomes synced only with a registry that it has read after catching up.
+  [[nodiscard]] NodeState require_current_registry(NodeState state) {
+    if (state == NodeState::non_primary) {
+      min_registry_read_time_.reset();
+    }
+    if (state != NodeState::synced) {
+      return state;
+    }
+    if (!min_registry_read_time_) {
+      min_registry_read_time_ = thread_.current_time;
+    }
+    return context_.refresh_registry(*min_registry_read_time_) ? state : NodeState::catching_up;
+  }
+
   void update_state() {
     update_kind();
+    request_restart_if_identity_changed();
     // Every transaction reads this cache line.
     if (const MonotonicTime deadline =
             std::min(find_up_to_date_time() + options_.max_lag,
@@ -412,11 +466,11 @@ class TreeReplica final : public Replica {
         deadline != synced_deadline_.load()) {
       synced_deadline_ = deadline;
     }
-    const NodeState state = compute_state();
+    const NodeState state = require_current_registry(compute_state());
     log_.set_service_status({.applied_sequence_number = applier_.get_sequence_number(),
                              .is_synced = state == NodeState::synced,
                              .load = load_});
-    if (follower_.is_rejected() || follower_.is_receiving_snapshot() ||
+    if (needs_restart_ || follower_.is_rejected() || follower_.is_receiving_snapshot() ||
         applier_.get_replacement().get_checkpoint_floor()) {
       has_served_prefix_ = false;
     }
@@ -441,7 +495,9 @@ class TreeReplica final : public Replica {
     }
     // A node that is cut off lags until its lease ends.
     has_served_prefix_ = has_served_prefix_ || state == NodeState::synced;
-    has_served_clients_ |= state == NodeState::synced;
+    if (state == NodeState::synced) {
+      served_identity_ = find_identity();
+    }
     // Writes that wait for admission must go on to be refused.
     if (previous_state == NodeState::synced && hooks_.handle_cluster_load) {
       hooks_.handle_cluster_load({});
@@ -541,7 +597,10 @@ class TreeReplica final : public Replica {
   bool has_failed_ = false;
   bool awaits_start_barrier_ = false;
   bool has_passed_start_barrier_ = false;
-  bool has_served_clients_ = false;
+  // Nullopt until the node is first synced.
+  std::optional<ServingIdentity> served_identity_;
+  bool needs_restart_ = false;
+  std::optional<MonotonicTime> min_registry_read_time_;
   bool has_abandoned_waits_ = false;
   // It refuses new submissions, and then stops following once the others have their outcomes.
   bool is_draining_ = false;

@@ -18,7 +18,7 @@
 namespace quorate::sql {
 namespace {
 
-// A name ends with the node's index and this many random digits.
+// A name ends with the node's owner ID and this many random digits.
 constexpr std::size_t random_digit_count = 15;
 constexpr Duration cleanup_lock_timeout = std::chrono::seconds(5);
 constexpr Duration max_retry_delay = std::chrono::hours(1);
@@ -127,16 +127,16 @@ std::set<Oid> list_own_tables(const StatementContext& context, CommitAction acti
 
 }  // namespace
 
-void TemporarySchemaRegistry::set_node_index_source(std::function<std::int32_t()> get_node_index) {
+void TemporarySchemaRegistry::set_owner_id_source(std::function<std::uint64_t()> get_owner_id) {
   const std::lock_guard lock(mutex_);
-  get_node_index_ = std::move(get_node_index);
+  get_owner_id_ = std::move(get_owner_id);
 }
 
 std::shared_ptr<const std::string> TemporarySchemaRegistry::reserve_name() {
   const std::lock_guard lock(mutex_);
   const std::string digits = fmt::format("{:020}", generate_random_id());
   auto name = std::make_shared<const std::string>(fmt::format(
-      "pg_temp_{}{}", get_node_index_(), digits.substr(digits.size() - random_digit_count)));
+      "pg_temp_{}{}", get_owner_id_(), digits.substr(digits.size() - random_digit_count)));
   names_[*name] = name;
   return name;
 }
@@ -147,9 +147,9 @@ std::vector<Oid> TemporarySchemaRegistry::list_abandoned_schemas(const Catalog& 
   std::vector<Oid> oids;
   for (const auto& [oid, schema] : catalog.get_schemas()) {
     const std::string& name = schema->name;
-    if (get_node_index_ && is_temporary_schema_name(name) && !names_.contains(name) &&
+    if (get_owner_id_ && is_temporary_schema_name(name) && !names_.contains(name) &&
         name.substr(0, name.size() - random_digit_count) ==
-            fmt::format("pg_temp_{}", get_node_index_())) {
+            fmt::format("pg_temp_{}", get_owner_id_())) {
       oids.push_back(oid);
     }
   }

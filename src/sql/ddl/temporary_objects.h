@@ -16,7 +16,8 @@ namespace quorate::sql {
 // The names of the temporary schemas of a node's sessions. Thread-safe.
 class TemporarySchemaRegistry {
  public:
-  void set_node_index_source(std::function<std::int32_t()> get_node_index);
+  // The names start with this number. No other node may get it while a session of this one lives.
+  void set_owner_id_source(std::function<std::uint64_t()> get_owner_id);
   // The name is in use while the result lives. It does not create the schema.
   [[nodiscard]] std::shared_ptr<const std::string> reserve_name();
   // Drops this node's schemas whose names are not in use, those from before a restart included.
@@ -33,7 +34,7 @@ class TemporarySchemaRegistry {
   [[nodiscard]] std::vector<Oid> list_abandoned_schemas(const Catalog& catalog);
 
   std::mutex mutex_;
-  std::function<std::int32_t()> get_node_index_;
+  std::function<std::uint64_t()> get_owner_id_;
   std::map<std::string, std::weak_ptr<const std::string>> names_;
   // By OID, the abandoned schemas whose removal has failed.
   std::map<Oid, Retry> retries_;

@@ -12,6 +12,7 @@ from change_feed import FeedConsumer, Row, get_current_lsn
 from cluster import Cluster, Node, wait_until
 
 ClusterFactory = Callable[..., Cluster]
+TEMPORARY_SCHEMA_QUERY = "SELECT oid FROM pg_namespace WHERE nspname LIKE 'pg_temp_%'"
 
 
 def start_with_writers(cluster: Cluster) -> Node:
@@ -303,6 +304,73 @@ def test_recovery_ends_locks_and_unlisted_replicas(create_cluster: ClusterFactor
     cluster.start_nodes([voter])
     wait_until(lambda: can_take_lock(voter, 1), "the lock is free")
     assert [node["name"] for node in voter.get_status()["replicas"]] == ["hub-1", "hub-2"]
+
+
+def remove_replica(cluster: Cluster, replica: Node) -> None:
+    cluster.run_command("node", "remove", "--node", replica.name)
+    replica.wait_for_state("non_primary")
+
+
+def check_status_of_new_transaction(replica: Node, voter: Node) -> None:
+    with replica.open_connection() as connection:
+        connection.execute("BEGIN")
+        arguments = connection.execute("SELECT txid_current()").fetchone()
+        assert voter.execute_sql("SELECT txid_status(%s)", arguments) == [("in progress",)]
+        connection.execute("COMMIT")
+        assert voter.execute_sql("SELECT txid_status(%s)", arguments) == [("committed",)]
+
+
+def test_replica_with_another_index_closes_its_sessions(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    other, voter = start_with_writers(cluster), cluster.nodes[0]
+    writer = cluster.get_node("hub-3")
+    with writer.open_connection() as connection:
+        connection.execute("CREATE TEMPORARY TABLE counter AS SELECT txid_current()")
+        for replica in (other, writer):
+            remove_replica(cluster, replica)
+        for replica in (writer, other):
+            cluster.run_command("node", "add", "--node", replica.name)
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("DELETE FROM counter")
+    check_status_of_new_transaction(writer, voter)
+    wait_until(lambda: voter.execute_sql(TEMPORARY_SCHEMA_QUERY) == [], "its schema is dropped")
+    assert voter.execute_sql("SELECT value FROM counter") == [(0,)]
+
+
+def test_next_owner_of_an_index_keeps_temporary_tables(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=1)
+    writer, voter = start_with_writers(cluster), cluster.nodes[0]
+    with writer.open_connection() as connection:
+        connection.execute("CREATE TEMPORARY TABLE counter AS SELECT 1")
+        remove_replica(cluster, writer)
+        successor = cluster.define_replica("hub", is_read_only=False)
+        cluster.write_configuration()
+        cluster.start_nodes([successor], state="uninitialized")
+        cluster.run_command("node", "add", "--node", successor.name)
+        # The removal of this schema shows that the successor has searched for abandoned ones.
+        with successor.open_connection() as other_connection:
+            other_connection.execute("CREATE TEMPORARY TABLE scans ()")
+            (schema,) = other_connection.execute("SELECT pg_my_temp_schema()").fetchall()
+        wait_until(lambda: schema not in voter.execute_sql(TEMPORARY_SCHEMA_QUERY), "it is dropped")
+        remove_replica(cluster, successor)
+        cluster.run_command("node", "add", "--node", writer.name)
+        connection.execute("DELETE FROM counter")
+    assert voter.execute_sql("SELECT value FROM counter") == [(0,)]
+
+
+def test_transaction_status_after_a_start_from_copies(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(node_count=3)
+    writer = start_with_writers(cluster)
+    check_status_of_new_transaction(writer, cluster.nodes[0])
+    for voter in cluster.nodes:
+        voter.kill_process()
+    for voter in cluster.nodes:
+        original = voter.data_directory.rename(voter.data_directory.with_suffix(".original"))
+        shutil.copytree(original, voter.data_directory)
+    writer.wait_for_state("non_primary")
+    cluster.start_nodes()
+    writer.wait_for_state("synced")
+    check_status_of_new_transaction(writer, cluster.nodes[0])
 
 
 def test_lock_outlasts_the_site_of_the_parent(create_cluster: ClusterFactory) -> None:

@@ -1,6 +1,7 @@
 #include "sql/session/engine/engine.h"
 
 #include "common/status_macros.h"
+#include "replication/status.h"
 #include "sql/catalog/predefined_roles.h"
 #include "sql/functions/window_functions.h"
 #include "sql/planner/plan.h"
@@ -71,8 +72,12 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       memory(options.query_memory_size, options.measure_free_memory, options.cache_loan),
       schema_service(manager, make_session_features(options), &memory, options.job_attempt_store) {
   schema_service.get_history_id = [this] { return options.get_log_status().history_id; };
-  schema_service.get_change_supervisor().temporary_schemas.set_node_index_source(
-      options.get_node_index);
+  // A replica outlives its removal, after which another one may get its index.
+  schema_service.get_change_supervisor().temporary_schemas.set_owner_id_source([this] {
+    return transaction_manager.get_node_kind() == NodeKind::voter
+               ? static_cast<std::uint64_t>(options.get_node_index())
+               : make_node_id(options.node_name).value;
+  });
   notification_hub = std::make_unique<NotificationHub>(manager);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
