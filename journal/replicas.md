@@ -95,7 +95,7 @@ A run with the replicas on another device would decide that. The runs precede th
 | A voter stayed in the registry after `recover` | The row was copied | Seeding keeps only the replicas of the new file |
 | A session's `DELETE` emptied a permanent table, after its replica was removed and added again | The index's next owner dropped its temporary schema as abandoned | A replica's schemas are named after its node ID. Closing the sessions was not enough: the registry is polled, so a replica can miss that another had its index meanwhile |
 | `pg_xact_status` aborted new blocks after such a return, and was NULL after the voters had started from copies | Identifiers depend on the index and `history_epoch`, and the process outlived both | It restarts when either changes. It reads the registry again before it is synced, so that `node add` returns after that restart |
-| `verify` failed with a file that lists only the voters | It looked each registered name up in the file | It uses the stored address of a node that the file lacks |
+| `verify` failed with a file that lists only the voters | It looked each registered name up in the file | It uses the stored address of a replica that the file lacks |
 
 ## Not built
 

@@ -132,22 +132,15 @@ absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const st
                                   : absl::DataLossError((*result)->error);
 }
 
-// The nodes of the cluster that `status` describes. One that the file lacks gets its stored
-// address.
-Configuration make_cluster_configuration(const Configuration& file, const NodeStatus& status) {
-  Configuration configuration = file;
-  configuration.nodes.clear();
-  for (const std::string_view key : {"nodes", "replicas"}) {
-    for (const NodeStatus& node : status.value(key, NodeStatus::array())) {
-      const std::string name = node["name"];
-      const auto listed = std::ranges::find(file.nodes, name, &NodeConfiguration::name);
+// A voter's file need not list the replicas, so their addresses come from the registry in `status`.
+Configuration add_unlisted_replicas(Configuration configuration, const NodeStatus& status) {
+  for (const NodeStatus& node : status.value("replicas", NodeStatus::array())) {
+    const std::string name = node["name"];
+    if (std::ranges::count(configuration.nodes, name, &NodeConfiguration::name) == 0) {
       configuration.nodes.push_back(
-          listed != file.nodes.end()
-              ? *listed
-              : NodeConfiguration{.name = name,
-                                  .is_replica = key == "replicas",
-                                  .peer_address = require_value(
-                                      parse_host_and_port(node.value("peer_address", "")))});
+          {.name = name,
+           .is_replica = true,
+           .peer_address = require_value(parse_host_and_port(node.value("peer_address", "")))});
     }
   }
   return configuration;
@@ -368,11 +361,9 @@ bool verify_cluster(const Configuration& configuration) {
   ClusterClient file_client(configuration);
   wait_for_starting_nodes(file_client);
   const NodeStatus origin = file_client.find_synced_node();
-  const Configuration cluster = make_cluster_configuration(configuration, origin);
+  const Configuration cluster = add_unlisted_replicas(configuration, origin);
   ClusterClient client(cluster);
-  if (std::ranges::any_of(cluster.nodes, [&](const NodeConfiguration& node) {
-        return std::ranges::count(configuration.nodes, node.name, &NodeConfiguration::name) == 0;
-      })) {
+  if (cluster.nodes.size() > configuration.nodes.size()) {
     wait_for_starting_nodes(client);
   }
   const std::uint64_t comparison_id = generate_random_id();
@@ -380,15 +371,17 @@ bool verify_cluster(const Configuration& configuration) {
 
   // All nodes are polled at once, because a diverged one soon restarts and forgets its result.
   std::vector<std::future<absl::StatusOr<ChecksumResult>>> futures;
-  futures.reserve(cluster.nodes.size());
-  for (const NodeConfiguration& node : cluster.nodes) {
-    futures.push_back(std::async(std::launch::async, wait_for_checksum, std::ref(client), node.name,
-                                 comparison_id));
+  std::vector<std::string> names;
+  for (const char* key : {"nodes", "replicas"}) {
+    for (const NodeStatus& node : origin.value(key, NodeStatus::array())) {
+      futures.push_back(std::async(std::launch::async, wait_for_checksum, std::ref(client),
+                                   names.emplace_back(node["name"]), comparison_id));
+    }
   }
   Table rows = {{"NAME", "SEQUENCE NUMBER", "KEYS", "CHECKSUM"}};
   std::vector<ChecksumResult> results;
   for (std::size_t index = 0; index < futures.size(); ++index) {
-    const std::string& name = cluster.nodes[index].name;
+    const std::string& name = names[index];
     if (const absl::StatusOr<ChecksumResult> result = futures[index].get(); result.ok()) {
       results.push_back(*result);
       rows.push_back({name, fmt::to_string(result->sequence_number.value),
