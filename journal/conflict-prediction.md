@@ -36,3 +36,9 @@ Switched within one run on 3 million parcels, in the west:
 The p99 at 120,000 was set by queues for the processors, and varied more between repetitions than between variants. The remaining conflicts
 include resends, which need no second round trip, and reroutes, which cannot be replayed. At 60,000 a second, 0.21% of west's writes
 took over 40 ms. The replay thread stayed at 3 us per write.
+
+## Batches
+
+A transaction with a [batch](row-replay.md) takes no part. One recent row among 3,000 used to send the whole statement to the replay thread, for the credit of one small write.
+The results were right. It showed as tests of row replay that counted no replayed row, whenever an earlier test's conflict had left credit. Larger rows in those tests only hid it,
+since writes above 256 KiB are never replayed as a whole. A batch whose recent row does change now takes a second round trip. Neither that cost nor the gain has been timed.

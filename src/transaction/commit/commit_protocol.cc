@@ -201,9 +201,12 @@ CommitProtocol::Phase CommitProtocol::choose_first_phase() {
                                                                              : Phase::submitting;
 }
 
+// The predictor's credit counts replays, whatever their size. Some row of a batch is usually a
+// recent one, and the sequencer would run all of its rows for it.
 bool CommitProtocol::predict_conflict() {
   const WallTime time = workspace_.snapshot->get_expiry_clock();
   return options_.replay_policy == ReplayPolicy::if_hot &&
+         workspace_.trace.find_batch() == no_command &&
          workspace_.trace.find_access([&](const Access& access) {
            if (access.kind == AccessKind::write &&
                hot_keys_.get_predictor().try_admit_replay(access.keys.key, time)) {

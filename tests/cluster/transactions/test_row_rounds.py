@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from batch_database import ROW_COUNT, SOURCE, BatchDatabase
+from batch_database import INCREMENT, ROW_COUNT, SOURCE, BatchDatabase
 from outcomes import SUCCESS, fetch_value, try_execute
 from sql_workloads import SET_LINEARIZABLE
 
@@ -73,11 +73,27 @@ def test_amended_commit_that_is_read_from_its_fragments_has_final_rows(database)
 
 
 def test_few_rows_found_by_table_scan_run_once(database):
-    outcome, _, restart_count = database.run_beside_change(
+    outcome, *counts = database.run_beside_change(
         "DELETE FROM parcels WHERE id % 5000 = 7 OR total = 5 RETURNING id, total",
         "UPDATE parcels SET total = id - 3 WHERE id IN (7, 8, 9)",
     )
-    assert (sorted(outcome.rows), restart_count) == ([(7, 4), (8, 5), (5007, 0), (10007, 0)], 0)
+    assert (sorted(outcome.rows), counts) == ([(7, 4), (8, 5), (5007, 0), (10007, 0)], [3, 0])
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [f"UPDATE parcels SET total = total + 1 WHERE id <= {ROW_COUNT}", INCREMENT],
+    ids=["range", "keys"],
+)
+def test_recently_written_row_does_not_replay_whole_batch(database, statement):
+    """A conflict after many entries lets the node predict conflicts of recently written rows."""
+    with BatchDatabase(database.cluster) as unrelated:
+        for index in range(100):
+            unrelated.other.execute(f"INSERT INTO history VALUES ({index}, 0)")
+        unrelated.run_beside_change("UPDATE parcels SET total = total + 1 WHERE id = 7")
+    database.other.execute("UPDATE parcels SET total = 0 WHERE id <= 50")
+    outcome, *counts = database.run_beside_change(statement)
+    assert (outcome.message, counts) == (f"UPDATE {ROW_COUNT}", [1, 0])
 
 
 def test_upload_with_large_parameters_runs_once(database):
