@@ -109,6 +109,11 @@ So a node whose load exceeds the mean by a quarter first *rebalances*: it closes
 West, which has no neighbor, stayed degraded for long periods after stalls of its disk, and its clients had a p99 of about 180 ms in other sites. One possible cause, found by reading: its recovery demanded a timer as punctual as the others',
 although that rule only degrades a node beside a better one of its site. It now holds back only such a node.
 
+## A lag ended the degradation for eight minutes
+
+In [the hour's run](where-the-time-goes.md#an-hour-on-starved-hosts), degraded west-1 lagged for 4 s. The policy took that for a reason to serve again, and imposed the wait that follows when the peers have not coped. After several relapses that was 480 s.
+Its clients returned, its host withheld up to 4.7 cores, and 2.6 million of their writes timed out. The failures ended 496 s after the lag; that time and the code are the evidence. A lag now prolongs a degradation, and that wait is at most 60 s.
+
 ## Slow disks and links
 
 Neither raised the wait for a thread. Two more waits now count:

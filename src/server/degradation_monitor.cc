@@ -135,9 +135,11 @@ bool DegradationMonitor::can_serve() const {
 }
 
 void DegradationMonitor::update_phase(const ReplicaStatus& status, MonotonicTime current_time) {
-  ClusterSample sample{.local = sample_,
-                       .may_degrade = node_.get_settings().shed_clients && can_serve(),
-                       .node_count = status.view.nodes.size()};
+  ClusterSample sample{
+      .local = sample_,
+      .may_degrade = node_.get_settings().shed_clients && !node_.drain_controller.is_draining(),
+      .is_synced = node_.replica.get_state() == NodeState::synced,
+      .node_count = status.view.nodes.size()};
   const ViewNode* local_node = status.view.find_node(node_.local_node);
   {
     const std::lock_guard lock(peers_mutex_);

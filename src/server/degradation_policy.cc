@@ -157,7 +157,7 @@ bool is_healthy(const DegradationState& state, const ClusterSample& sample) {
              return slow_ratio / 2 * peer.*member <= sample.local.*member;
            });
   };
-  return !is_worse(&ServiceSample::request_wait, min_slow_wait) &&
+  return sample.is_synced && !is_worse(&ServiceSample::request_wait, min_slow_wait) &&
          !is_worse(&ServiceSample::timer_delay, min_slow_timer_delay) &&
          (state.slow_disk_wait < min_slow_wait ||
           !is_worse(&ServiceSample::sync_duration, min_slow_wait)) &&
@@ -221,7 +221,8 @@ DegradationState advance_degradation(DegradationState state, const ClusterSample
     state.min_majority_round_trip =
         std::min(state.min_majority_round_trip, sample.local.majority_round_trip);
   }
-  state.excess_session_count = sample.may_degrade ? count_excess_sessions(sample) : 0;
+  state.excess_session_count =
+      sample.may_degrade && sample.is_synced ? count_excess_sessions(sample) : 0;
   const bool is_overloaded =
       record_evidence(state.overload_history, state.excess_session_count > 0);
   if (state.phase == ServicePhase::rebalancing) {
@@ -241,7 +242,8 @@ DegradationState advance_degradation(DegradationState state, const ClusterSample
       return get_wait(peer) < state.slow_request_wait;
     });
     if (record_evidence(state.shortage_history, !has_faster_majority || !sample.may_degrade)) {
-      state.holdoff_interval_count = state.required_recovery_score;
+      state.holdoff_interval_count =
+          std::min(state.required_recovery_score, DegradationState::max_holdoff_interval_count);
       return enter_phase(state, ServicePhase::serving);
     }
   }
@@ -261,8 +263,8 @@ DegradationState advance_degradation(DegradationState state, const ClusterSample
     state.slow_session_count = 0;
     state.slow_disk_wait = Duration::zero();
   }
-  const bool is_interval_slow =
-      sample.may_degrade && state.excess_session_count == 0 && is_slow(state, sample);
+  const bool is_interval_slow = sample.may_degrade && sample.is_synced &&
+                                state.excess_session_count == 0 && is_slow(state, sample);
   if (is_interval_slow) {
     state.slow_request_wait =
         std::max(state.slow_request_wait, compute_avoidable_wait(state, sample));

@@ -46,8 +46,9 @@ struct ServiceSample {
 
 struct ClusterSample {
   ServiceSample local;
-  // The node is synced, is not drained, and has shed_clients.
+  // The node is not drained, and has shed_clients.
   bool may_degrade = true;
+  bool is_synced = true;
   // Of the other nodes that are synced, and neither drained nor degraded.
   std::vector<ServiceSample> serving_peers;
   // Those of serving_peers that share the site of this node.
@@ -71,6 +72,7 @@ struct DegradationState {
   static constexpr std::size_t min_evidence_count = 4;
   static constexpr int min_recovery_interval_count = 15;
   static constexpr int max_recovery_interval_count = 480;
+  static constexpr int max_holdoff_interval_count = 60;
   static constexpr int return_interval_count = 10;
   static constexpr int max_rebalancing_interval_count = 10;
   // After this many intervals of service, the next degradation is not a relapse.

@@ -301,12 +301,22 @@ TEST_F(DegradationPolicyTest, DegradationEndsWhenPeersFailOrBecomeAsSlow) {
 
 TEST_F(DegradationPolicyTest, PeersThatCannotCarryTheLoadGetItEverLessOften) {
   ASSERT_EQ(run_intervals(4), degraded);
-  for (const int holdoff_count : {15, 30, 60}) {
+  for (const int holdoff_count : {15, 30, 60, 60}) {
     sample_.serving_peers.assign(4, make_slow_sample());
     ASSERT_EQ(run_intervals(4), serving);
     sample_.serving_peers.assign(4, healthy_sample);
     EXPECT_EQ(count_intervals_in_phase(), holdoff_count + 4);
   }
+}
+
+TEST_F(DegradationPolicyTest, LagNeitherStartsNorEndsADegradation) {
+  sample_.is_synced = false;
+  expect_no_degradation();
+  sample_.is_synced = true;
+  ASSERT_EQ(run_intervals(4), degraded);
+  sample_.local = idle_sample;
+  sample_.is_synced = false;
+  EXPECT_EQ(count_intervals_in_phase(), 10'000);
 }
 
 TEST_F(DegradationPolicyTest, DisablingEndsDegradation) {
