@@ -124,6 +124,10 @@ confirmations had 0.4% of about 12,000 samples, not counting what is inlined int
   Every contention test had retried on one connection or scanned forwards. A history now matches by
   either bound, and includes each written row that has changed. With 100 parcels at 1,500 writes a
   second on three nodes, 33 failures and a p99 of 4.3 s became none and 71 ms (one run each).
+- From its second wait on, a commit requested all its rows in the mode of the blocked one, so a deletion made its updates wait
+  for `FOR KEY SHARE`. Its reservation of ranges had no timeout either: behind one idle holder, it blocked other rows for over 70 s.
+  A commit now waits only for single keys that need the requested mode, and reserves the rest with a timeout. The same writer then waited 0.1 to 0.2 s.
+  A wait budget alone would not help, since it charges only granted requests. One request with a mode for each key would need a new encoding of `LockKind::write`.
 
 ## Not done
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "transaction/locks/written_runs.h"
@@ -47,6 +48,23 @@ std::vector<KeyInterval> cover_rows_within(std::vector<KeyInterval> intervals,
                                            std::size_t max_size) {
   std::erase_if(intervals, [](const KeyInterval& interval) { return !is_row_key(interval.begin); });
   return KeyIntervalSet(std::move(intervals), max_size).get_intervals();
+}
+
+// Of a range, only the first key.
+std::set<std::string_view> list_omitted_removals(const UnchangedRows& unchanged_rows) {
+  std::set<std::string_view> keys;
+  for (const UnchangedRows::Row& row : unchanged_rows.get_rows()) {
+    if (row.kind != MutationKind::put) {
+      keys.insert(row.keys.begin);
+    }
+  }
+  return keys;
+}
+
+// It doubles with each wait of the commit, so that a series of longer holders cannot starve it.
+Duration get_reservation_timeout(Duration turn_lifetime, int blocked_commit_count) {
+  const int doubling_count = std::clamp(blocked_commit_count - 2, 0, 7);
+  return std::min(turn_lifetime * (1 << doubling_count), max_client_lifetime);
 }
 
 }  // namespace
@@ -238,24 +256,36 @@ void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged, bo
       return;
     }
   }
-  const BufferedWrite* write = is_staged ? nullptr : writes.find(key, writes.get_position());
-  if (write == nullptr && !unchanged_row_mode && is_listed_reference(key)) {
-    request_turn(key, LockMode::row_share,
-                 is_probe ? std::nullopt : std::optional(cover_rows(list_references())));
-    return;
+  const auto find_write = [&](std::string_view row_key) {
+    return is_staged ? nullptr : writes.find(row_key, writes.get_position());
+  };
+  const std::set<std::string_view> omitted_removals = list_omitted_removals(unchanged_rows);
+  const auto is_removed = [&](const std::string& row_key) {
+    const BufferedWrite* write = find_write(row_key);
+    return omitted_removals.contains(row_key) ||
+           rekeyed_rows_.get_uncertified_keys().contains(row_key) ||
+           (write != nullptr && write->mutation.kind != MutationKind::put);
+  };
+  LockMode mode = unchanged_row_mode.value_or(LockMode::row_exclusive);
+  const bool is_written = find_write(key) != nullptr || unchanged_row_mode;
+  if (!is_written && is_listed_reference(key)) {
+    mode = LockMode::row_share;
+    turn = is_probe ? std::vector<KeyInterval>() : cover_rows(list_references());
+  } else if (!is_written || is_removed(std::string(key))) {
+    // A replay may remove a key that the first execution has not written.
+    mode = LockMode::removal;
   }
-  // A replay may remove a key that the first execution has not written.
-  const bool is_removal =
-      unchanged_row_mode == LockMode::removal ||
-      rekeyed_rows_.get_uncertified_keys().contains(std::string(key)) ||
-      (write != nullptr ? write->mutation.kind != MutationKind::put : !unchanged_row_mode);
-  const LockMode mode = get_write_lock_mode(is_removal ? MutationKind::remove : MutationKind::put);
+  // The commit waits only for single keys that need `mode`. It reserves the other intervals.
+  std::optional<std::vector<KeyInterval>> awaited_keys;
   if (!is_probe && std::ranges::all_of(turn, &KeyInterval::is_single_key)) {
-    request_turn(key, mode, std::move(turn));
-    return;
+    awaited_keys.emplace();
+    for (KeyInterval& keys : std::exchange(turn, {})) {
+      const bool needs_mode = mode != LockMode::removal || is_removed(keys.begin);
+      (needs_mode ? *awaited_keys : turn).push_back(std::move(keys));
+    }
   }
   reserve_turn(std::move(turn));
-  request_turn(key, mode, std::nullopt);
+  request_turn(key, mode, std::move(awaited_keys));
 }
 
 bool ImplicitLocks::is_listed_reference(std::string_view key) const {
@@ -276,10 +306,16 @@ void ImplicitLocks::reserve_turn(std::vector<KeyInterval> intervals) {
       (cover_reservation_ && cover_reservation_->get_ticket().state <= LockState::granted)) {
     return;
   }
-  cover_reservation_ = requester_.submit_request({{.kind = LockKind::retry,
-                                                   .mode = LockMode::removal,
-                                                   .intervals = std::move(intervals),
-                                                   .lifetime = get_turn_lifetime()}});
+  LockRequest request{.kind = LockKind::retry,
+                      .mode = LockMode::removal,
+                      .intervals = std::move(intervals),
+                      .lifetime = get_turn_lifetime()};
+  if (transaction_.services.channel->get_cluster_version() >= ClusterVersion::v6) {
+    request.kind = LockKind::shared_retry;
+    // take_wait_budget() would reduce the budget of a later attempt's lock.
+    request.wait_budget = total_wait_budget / 2;
+  }
+  cover_reservation_ = requester_.submit_request({std::move(request)});
   // This node then knows every earlier request.
   std::ignore = transaction_.wait_for_barrier();
 }
@@ -371,7 +407,22 @@ void ImplicitLocks::request_turn(std::string_view key, LockMode mode,
                                   .mode = mode,
                                   .intervals = std::move(requested),
                                   .lifetime = get_turn_lifetime()}});
-  const LockState state = requester_.wait_for_decision(*handle);
+  // Later requests queue behind a waiting reservation, whose lifetime begins only at its grant.
+  const MonotonicTime start_time = SystemClock().get_monotonic_time();
+  std::optional<MonotonicTime> deadline;
+  if (cover_reservation_) {
+    deadline = start_time + get_reservation_timeout(get_turn_lifetime(),
+                                                    requester_.get_session().blocked_commit_count_);
+  }
+  LockState state = requester_.wait_for_decision(*handle, std::nullopt, deadline);
+  if (state == LockState::waiting && deadline && SystemClock().get_monotonic_time() >= *deadline) {
+    cover_reservation_.reset();
+    // The lock timeout applies to both waits in sum.
+    const Duration timeout =
+        transaction_.client != nullptr ? transaction_.client->get_lock_timeout() : Duration::zero();
+    deadline = timeout > Duration::zero() ? std::optional(start_time + timeout) : std::nullopt;
+    state = requester_.wait_for_decision(*handle, std::nullopt, deadline);
+  }
   if (state == LockState::granted) {
     write_turn_ = std::move(handle);
   } else if (state != LockState::lost) {

@@ -275,7 +275,9 @@ def test_later_holders_of_unchanged_rows_do_not_starve_commit(sessions, row_coun
     lock = "SELECT FROM items WHERE id = {} FOR UPDATE"
     holder = sessions.begin_block(0, lock.format(1))
     caller = sessions.open_connection(1)
-    call = sessions.start_blocked_statement(caller, upsert, holder)
+    # A reservation of ranges ends after three times the duration of the attempt.
+    delay = "SELECT pg_sleep(3);" if row_count > 500 else ""
+    call = sessions.start_blocked_statement(caller, delay + upsert, holder)
     # The first wait takes no turn.
     second_holder = sessions.begin_block(0, lock.format(2))
     holder.execute("COMMIT")
