@@ -19,6 +19,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Measurements of earlier releases](measurements-of-earlier-releases.md)
 - [Measurements up to 951e4d8](measurements-with-rocksdb.md)
 - [Measurements between 0.4.0 and 0.6.0](measurements-before-0.6.0.md)
+- [The peak, failures and peers on 0.6.0](failures-and-peers-on-0.6.0.md)
 
 ## Ordering, quorum and failover
 
