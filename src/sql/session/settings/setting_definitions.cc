@@ -292,10 +292,8 @@ std::vector<SettingDefinition> list_effective_settings() {
       {"idle_session_timeout", "0", duration, user,
        "Ends a connection that stays idle this long outside a transaction.",
        apply_duration<&Settings::idle_session_timeout>},
-      set_min_cluster_version(
-          ClusterVersion::v6,
-          {"wal_sender_timeout", "1min", duration, user,
-           "Ends a replication stream whose consumer sends no status this long."}),
+      {"wal_sender_timeout", "1min", duration, user,
+       "Ends a replication stream whose consumer sends no status this long."},
       set_range(-1, INT32_MAX,
                 {"log_min_duration_statement", "-1", duration, superuser,
                  "Logs requests that take at least this long; -1 logs none.",
