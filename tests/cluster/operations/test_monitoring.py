@@ -14,12 +14,14 @@ from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, wait_until
 ALERTS_PATH = REPOSITORY_DIRECTORY / "examples/alerts.yml"
 
 
-def render_status_page(node, profile_directory):
+def render_status_page(node, profile_directory, poll_interval_ms=1000):
+    """Returns the page after three of its polls, by the browser's virtual time."""
     command = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]
     command += ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
     command += ["--no-proxy-server", f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {node.host}"]
     command += ["--no-sandbox"] * (os.geteuid() == 0)
-    command += [f"--user-data-dir={profile_directory}", "--virtual-time-budget=2500", "--dump-dom"]
+    command += [f"--user-data-dir={profile_directory}", "--dump-dom"]
+    command.append(f"--virtual-time-budget={poll_interval_ms * 5 // 2}")
     command.append(f"http://{node.host}:{node.http_port}/")
     result = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT)
     return result.stdout.split("<script>")[0]
@@ -190,7 +192,7 @@ def test_status_page_shows_statements_and_health_without_data(shared_cluster, tm
     [(query_id,)] = node.execute_sql(
         "SELECT query_id FROM quorate.statement_statistics WHERE query LIKE 'INSERT INTO secret%'"
     )
-    page = render_status_page(node, tmp_path)
+    page = render_status_page(node, tmp_path, poll_interval_ms=5000)
     statements = page.split('<tbody id="statements">')[1].split("</tbody>")[0]
     assert f"<td>{query_id}</td><td>INSERT</td><td>1</td>" in statements
     assert "secret" not in page
