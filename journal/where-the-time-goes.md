@@ -100,3 +100,33 @@ Every moved client went to the next host of its list, so central-1 served 24,000
 Two nodes' clients then had about the p99 that one slow node's clients had in the earlier run, **so the move gained nothing here**. What stands in the way is the processor time of a write, and that the neighbour takes all of the clients.
 
 There is no overall percentile and no data check. The check's connection to the degraded node was refused 14 times, and the run was ended before its report. The cause was not traced; the benchmark's logins on the other nodes may have counted as that client's move.
+
+## An hour on starved hosts
+
+**Questions.** Does the p99 hold for an hour, once the base files are merged? And how long do a catch-up and a snapshot take at full size?
+
+**The p99 does not hold on these hosts, and 2.6 million of 216 million writes failed.** All failures were west's, and nearly all came from [a bug in the shedding](slow-nodes.md#a-lag-ended-the-degradation-for-eight-minutes) that is now fixed, but was not measured again.
+
+**Method.** The machines and data of the first table, with 5135ed32 plus the feed's retention, read-only replicas and the first version of [the rebalancing](slow-nodes.md#all-or-nothing-moves-the-load-back-and-forth). The profile was outdated.
+The coordinating client ran out of its 16 GB when it began the data check, so there is **no data check and no overall percentile**, and the floor was not computed. Afterwards, `verify` gave one checksum on the four nodes that had kept their data. The figures come from each client's log of single seconds.
+
+| Clients and host of | east-1 | east-2 | central-1 | central-2 | west-1 |
+|---|---|---|---|---|---|
+| The median second's p50 / p99, ms | 41 / 99 | 48 / 121 | 36 / 80 | 37 / 76 | 58 / 185 |
+| The p99 that nine tenths of the seconds exceeded; that a tenth did | 47; 279 | 52; 350 | 44; 163 | 41; 227 | 107; 9,830 |
+| Cores withheld; in the worst minute | 0.5; 2.9 | 1.7; 5.1 | 0.2; 0.7 | 0.9; 2.3 | 1.1; 4.4 |
+| A disk read in the median 10 s, and in the worst, ms | 0.5; 10 | 0.4; 4 | 0.4; 2 | 0.4; 233 | 0.5; 80 |
+| Degradations; rebalancings | 5; 24 | 3; 8 | 1; 17 | 7; 1 | 8; 1 |
+| Handovers that it began | 5 | 5 | 3 | 4 | 8 |
+
+Four of the five hosts were starved at some time, and often two at once. The others then carried up to twice their share, with 2.4 to 2.9 cores idle. So what stands in the way is still the cost of a write on a node that takes over, and hosts that no placement can avoid.
+
+**The storage was steady.** The table files grew from about 13 GB after loading to 19 GB within 25 minutes of writes. They then stayed between 18 and 21 GB, with about 3 GB of each disk free. No write was refused for space, and the sampled compaction debt was zero.
+
+**A catch-up** of 4.9 million write-sets under 25,000 writes a second took 19.3 s, which is 254,000 a second. At that rate 45 million would take about 200 s, against a target of 75. The donor's disk stalled for 3 s meanwhile, so its clients' p99 proves nothing.
+
+**A snapshot** of 20 GB took 185 s. The peak was offered for only its first minute, in which the hosts of two of the four other nodes withheld 5.6 and 6.8 cores and commits nearly stopped. The joiner changed donors three times in 35 s and discarded 1 GB, because every donor was slow.
+The sequencer also tried twice to hand its role to west-1, which lagged.
+
+**Reaping disk reads inside a turn of the loop gained nothing.** A loop starts at most 32 reads per turn, and nodes with twice their share logged waits of 22 to 78 ms for a read, beside 7 to 9 ms for the loop. But at 90,000 writes a second, switched every 5 s,
+freeing the slots earlier only moved the calmest node's mean wait for a read from 1.2 to 1.0 ms, while a request's whole wait rose from 2.4 to 2.7. That load was 21,000 reads a second, against 30,000 on a node that takes over, so the guess is not refuted there.
